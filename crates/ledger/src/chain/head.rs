@@ -19,11 +19,25 @@ pub const WINDOW_NAMES: u64 = 500_000;
 const MAX_DIGESTS: u64 = 4096;
 /// The tail has the open volume and at least two before it, so a site has time to store each.
 const TAIL_BYTES: u64 = 4 * VOLUME_BYTES;
-const TAIL_LINKS: u64 = 3 * VOLUME_LINKS;
+/// Nor does a volume leave it within so many seconds of its end, unless the tail is at these limits. A
+/// burst of large changes could otherwise keep the changes before it out of every archive.
+const TAIL_S: u64 = 10;
+const MAX_TAIL_BYTES: u64 = 256 << 20;
+const MAX_TAIL_LINKS: u64 = 3 * VOLUME_LINKS;
 /// One large link takes the room of many small ones, and no version may be slow for that.
 const DROPPED_LINKS_PER_VERSION: usize = 1024;
 /// A version with more changes makes several links, since an entry of the books is fetched whole.
 const LINK_BYTES: usize = 256 << 10;
+
+/// The links that are in the books.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Tail {
+    /// The number of the oldest.
+    first: u64,
+    bytes: u64,
+    /// The oldest volume that is whole among them.
+    next_volume: u64,
+}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
@@ -31,8 +45,7 @@ pub(crate) struct Head {
     pub changes: u64,
     /// The volume that takes the next link. Its second hash is that of the whole chain.
     pub open: Volume,
-    /// The number of the first link in the books, and the size of all that are.
-    tail: (u64, u64),
+    tail: Tail,
     /// The number of the first volume whose digest is in the books, and the names in all that are.
     pub window: (u64, u64),
     /// Those digests and the open volume have every change from this number on.
@@ -71,7 +84,7 @@ impl Head {
         progress: &Progress,
         mut entries: &[(NameKey, Vec<u8>)],
     ) {
-        self.drop_links(books);
+        self.drop_links(books, progress.time_ms / 1000);
         while !entries.is_empty() {
             let mut bytes = 0;
             let has_room = |it: &&(_, Vec<u8>)| (bytes < LINK_BYTES, bytes += it.1.len()).0;
@@ -83,7 +96,7 @@ impl Head {
             let (bytes, number) = (link.encode(these), self.open.links.end);
             self.open.add(&link, &bytes);
             self.changes = self.open.changes.end;
-            self.tail.1 += bytes.len() as u64;
+            self.tail.bytes += bytes.len() as u64;
             books.put(key(CHAIN_LINKS, number), Some(bytes));
             if self.open.is_full() {
                 self.close_volume(books);
@@ -91,12 +104,22 @@ impl Head {
         }
     }
 
-    fn drop_links(&mut self, books: &mut Overlay) {
-        let (first, bytes) = &mut self.tail;
+    fn drop_links(&mut self, books: &mut Overlay, date_s: u64) {
+        let Tail { first, bytes, next_volume } = &mut self.tail;
+        let mut next = None;
         for _ in 0..DROPPED_LINKS_PER_VERSION {
-            let is_long = *bytes > TAIL_BYTES || self.open.links.end - *first > TAIL_LINKS;
-            if !is_long || *first == self.open.links.start {
+            let is_full = *bytes > MAX_TAIL_BYTES || self.open.links.end - *first > MAX_TAIL_LINKS;
+            if !is_full && *bytes <= TAIL_BYTES || *first == self.open.links.start {
                 break;
+            }
+            if *next_volume < self.open.number {
+                let whole = next.get_or_insert_with(|| volume(books, *next_volume));
+                if *first == whole.links.start {
+                    if !is_full && date_s.abs_diff(whole.latest_s.into()) < TAIL_S {
+                        break;
+                    }
+                    (*next_volume, next) = (*next_volume + 1, None);
+                }
             }
             let key = key(CHAIN_LINKS, *first);
             *bytes -= books.get(&key).expect("the tail is whole").len() as u64;
@@ -114,9 +137,6 @@ impl Head {
         books.put(key(CHAIN_VOLUMES, self.open.number), Some(books::encode(&self.open)));
         self.open = self.open.next();
 
-        let volume = |books: &Overlay, number| -> Volume {
-            books::decode(books.get(&key(CHAIN_VOLUMES, number)).expect("no volume is left out"))
-        };
         let (first, names) = &mut self.window;
         loop {
             let oldest = volume(books, *first);
@@ -133,4 +153,8 @@ impl Head {
             books.put(key(CHAIN_VOLUMES, number), None);
         }
     }
+}
+
+fn volume(books: &Overlay, number: u64) -> Volume {
+    books::decode(books.get(&key(CHAIN_VOLUMES, number)).expect("no volume is left out"))
 }

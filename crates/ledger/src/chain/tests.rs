@@ -70,6 +70,14 @@ impl Site {
     }
 }
 
+/// It takes a kilobyte.
+fn large(number: u64) -> Note {
+    let name = name(number);
+    let new = [Record { name: name.as_slice(), rtype: Rtype::DS, ttl: 60, rdata: &[7; 1000] }];
+    let sides = [(Status::default(), &[][..]), (Status::default(), &new[..])];
+    Note::new(name.clone(), [Some(Change::Created), None, None], sides)
+}
+
 fn confirmed(numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = Note> {
     numbers.map(|it| Note::confirmed(name(it)))
 }
@@ -103,15 +111,9 @@ fn busy_names_push_no_other_out_of_the_window() {
 
 #[test]
 fn each_volume_waits_in_the_tail_and_only_the_true_one_is_read_back() {
-    let (mut site, rdata) = (Site::default(), [7; 1000]);
+    let mut site = Site::default();
     for version in 0..70 {
-        let note = |number| {
-            let name = name(number);
-            let new = [Record { name: name.as_slice(), rtype: Rtype::DS, ttl: 60, rdata: &rdata }];
-            let sides = [(Status::default(), &[][..]), (Status::default(), &new[..])];
-            Note::new(name.clone(), [Some(Change::Created), None, None], sides)
-        };
-        site.version((version * 500..(version + 1) * 500).map(note));
+        site.version((version * 500..(version + 1) * 500).map(large));
         // So a site may be two volumes late.
         if version % 16 == 0 {
             site.store();
@@ -177,4 +179,17 @@ fn a_few_outcomes_that_stay_keep_few_others_in_the_index() {
     assert!(site.index.pages_of(9, 4242).eq([42]) && site.index.rows()[0] <= 4);
     site.apply(&[(page::key(9, 42), None)].into());
     assert_eq!(site.index.rows()[0], 0);
+}
+
+#[test]
+fn a_burst_pushes_no_volume_out_before_the_sites_can_store_it() {
+    let mut site = Site::default();
+    site.version(confirmed(0..1));
+    site.height += 1000;
+    site.version((0..30_000).map(large));
+    (0..9).for_each(|_| site.version(confirmed(0..1)));
+    site.store();
+    assert_eq!(site.archive.len(), 7);
+    site.version(confirmed(0..1));
+    assert!(site.books.size_bytes() < 18 << 20);
 }

@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-/// Even at the highest rate a volume is in the books for ten times as long.
+/// A closed volume is in the books for at least 10 s.
 const GLANCE: Duration = Duration::from_millis(200);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 

@@ -11,11 +11,11 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     order(&shell, "set-role r2 backend");
     let stamp = shell.succeed("stamp --cluster cluster.json");
     cluster.save("r1", "update add ink.quill. 60 NS b.");
-    // A back end's deletions of free names count as changes. These are more than the books hold.
+    // A back end's deletions of free names count as changes. These are more than the tail holds.
     let update = |first| {
         String::from_iter((first..first + 200).map(|it| format!("update delete n{it}.quill.\n")))
     };
-    let script = Vec::from_iter((0..600_000).step_by(200).map(update)).join("send\n");
+    let script = Vec::from_iter((0..330_000).step_by(200).map(update)).join("send\n");
     fs::write(shell.folder.join("script"), script + "send\n").unwrap();
     shell.succeed("update --cluster cluster.json --key $BACKEND --parallel < script");
 
@@ -49,8 +49,12 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
 
     fs::remove_file(kept).unwrap();
-    let (code, printed) = shell.run("log ink.quill. --cluster cluster.json");
+    // On a quick machine the tail may still have it, and only a change moves that on.
+    let (mut code, mut printed) = Default::default();
+    wait_until("the first volume has left the books", || {
+        cluster.save("r2", "update delete n0.quill.");
+        (code, printed) = shell.run("log ink.quill. --cluster cluster.json");
+        code != Some(0)
+    });
     assert!(code == Some(2) && printed.contains("no site gives the changes until"), "{printed}");
-    let (_, printed) = shell.run(sync);
-    assert!(printed.contains("skipped pen.quill.: it may have changed"), "{printed}");
 }
