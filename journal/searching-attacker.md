@@ -11,8 +11,8 @@ septet-lab sim --seed 1 --delay-ms 100 --plan 'gang=6,7; drop kind=block; hide-f
 ```
 
 A plan is one line: two sites, the honest load, and moves. A move is a verb with conditions on the kind of message, its
-sender and recipient, the view's leader, the lap and the time. `lab/src/hostile/moves` lists the verbs. They drop, delay and
-equivocate, add votes, choose a block's content, time tickets, and act as a registrar. The real replica runs underneath, so
+sender and recipient, the view's leader, the lap, the phase of a handover and the time. `lab/src/hostile/moves` lists the verbs. They drop, delay and
+equivocate, abstain, leave a block one vote short, add votes, choose a block's content, keep some or all updates waiting, time tickets, and act as a registrar. The real replica runs underneath, so
 a plan says only where the gang departs from the protocol. Only honest sites' acknowledgments count. The worst plans are in
 `lab/tests/plans`, and the tests replay them.
 

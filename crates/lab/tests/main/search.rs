@@ -66,6 +66,23 @@ fn the_plans_for_planted_bugs_break_the_bounds_only_with_those_bugs() {
     }
 }
 
+/// The gang's two sites lead one after the other.
+#[test]
+fn each_move_of_a_hostile_leader_delays_updates_and_keeps_to_the_bounds() {
+    let p99_ms = |moves: &str| {
+        let plan = format!("gang=1,2 updates=40 seconds=2{moves}");
+        let (have_held, output) = sim("--seed 1 --delay-ms 50", ["--plan", &plan]);
+        assert!(have_held, "{plan}\n{output}");
+        let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+        figures["saved_p99_ms"].as_u64().unwrap()
+    };
+    let usual_ms = p99_ms("");
+    assert!(p99_ms("; dangle phase=resharing,after") < usual_ms + 50, "no handover has begun");
+    for step in ["dangle", "dangle 90 to=5", "omit 2", "shun", "drag 150"] {
+        assert!(p99_ms(&format!("; {step}")) >= usual_ms + 50, "{step} does no harm");
+    }
+}
+
 /// One figure of a plan that keeps to the bounds, and in which sites are handed over.
 fn figure_at_handovers(name: &str, options: &str, plan: &str) -> u64 {
     let (have_held, output) = sim(options, ["--plan", plan]);

@@ -10,6 +10,7 @@
 //! What accomplices send each other is never changed.
 
 mod player;
+mod queue;
 
 pub(super) use player::Player;
 pub use player::{MAX_PADDING_BYTES, padded_update};
@@ -25,6 +26,11 @@ pub enum Verb {
     Drop,
     /// Sends a message N ms late, so that later ones may pass it.
     Delay,
+    /// Sends no vote, certificate or share of a signature, except its own proposals.
+    Abstain,
+    /// Shows a hostile leader's block to so few sites that it lacks one vote for its notarization. That
+    /// vote goes N ms late to the sites that `to` names, or with no N never. The others learn nothing.
+    Dangle,
     /// Replaces a hostile leader's block, and the votes for it, by those of an empty rival.
     Equivocate,
     /// As `equivocate`, with a rival that skips the parent.
@@ -41,6 +47,12 @@ pub enum Verb {
     HideGrant,
     /// Leaves all but N updates out of its block.
     Censor,
+    /// Leaves one update in N out of its blocks, for good.
+    Omit,
+    /// Leaves the busiest registrar's updates out until it has had them for N ms, or with no N for good.
+    Shun,
+    /// Leaves every update out until it has had it for N ms. Its blocks come on time.
+    Drag,
     /// Leaves all notices and hellos out of its block.
     CensorNotices,
     /// Puts N forged updates first in its block.
@@ -126,7 +138,7 @@ pub enum Party {
     Honest,
     /// The view's leader.
     Leader,
-    /// The next view's leader.
+    /// The next term's leader.
     Next,
     /// The view's leader, if it is honest and follows a hostile one.
     AfterGang,
@@ -142,6 +154,17 @@ pub enum Party {
 pub enum Lap {
     Even,
     Odd,
+}
+
+/// Where the cluster stands in a handover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Phase {
+    /// No resharing is open, and the epoch is the one in which the attack began.
+    Before,
+    /// A resharing is open. Its last acknowledgment will end the epoch.
+    Resharing,
+    /// An epoch has ended since the attack began, and no resharing is open.
+    After,
 }
 
 /// One move.
@@ -161,6 +184,8 @@ pub struct Move {
     pub leader: BTreeSet<Party>,
     /// In which laps.
     pub lap: BTreeSet<Lap>,
+    /// In which phases of a handover.
+    pub phase: BTreeSet<Phase>,
     /// From when, counted from the start of the attack.
     pub from_ms: u32,
     /// Until when. Zero stands for the end.
@@ -170,8 +195,8 @@ pub struct Move {
 impl Move {
     /// One that is made always.
     pub fn new(verb: Verb) -> Self {
-        let (amount, kind, by, to, leader, lap, from_ms, until_ms) = Default::default();
-        Self { verb, amount, kind, by, to, leader, lap, from_ms, until_ms }
+        let (amount, kind, by, to, leader, lap, phase, from_ms, until_ms) = Default::default();
+        Self { verb, amount, kind, by, to, leader, lap, phase, from_ms, until_ms }
     }
 
     /// Whether it is made so long after the start of the attack.
@@ -217,9 +242,12 @@ impl FromStr for Move {
                 Some(("to", values)) => read.to = parse_words(values)?,
                 Some(("leader", values)) => read.leader = parse_words(values)?,
                 Some(("lap", values)) => read.lap = parse_words(values)?,
+                Some(("phase", values)) => read.phase = parse_words(values)?,
                 Some(("from", ms)) => read.from_ms = number(ms)?,
                 Some(("until", ms)) => read.until_ms = number(ms)?,
-                Some((name, _)) => bail!("{name} is none of kind,by,to,leader,lap,from,until"),
+                Some((name, _)) => {
+                    bail!("{name} is none of kind,by,to,leader,lap,phase,from,until")
+                }
             }
         }
         Ok(read)
@@ -236,6 +264,7 @@ impl fmt::Display for Move {
             ("to=", words(&self.to)),
             ("leader=", words(&self.leader)),
             ("lap=", words(&self.lap)),
+            ("phase=", words(&self.phase)),
             ("from=", number(self.from_ms)),
             ("until=", number(self.until_ms)),
         ];

@@ -1,7 +1,10 @@
 //! Makes the moves that are within one replica's power. The simulator makes those of the warden, the
 //! links and the registrar.
 
-use super::{Kind, Lap, Move, Party, Verb};
+use super::{
+    Kind, Lap, Move, Party, Phase, Verb,
+    queue::{Queue, is_one_in},
+};
 use crate::hostile::{
     Behaviour, StolenKey,
     forge_updates::forgeries,
@@ -29,7 +32,7 @@ use septet_protocol::{
 use septet_zone::{Name, Validity};
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -42,17 +45,22 @@ pub struct Player {
     began: Duration,
     /// The latest that its replica has entered, as far as the certificates that it sends tell.
     round: Mutex<Round>,
+    /// The epoch of its first move.
+    first_epoch: OnceLock<u64>,
+    queue: Mutex<Queue>,
 }
 
 /// What a move's conditions are held against.
 struct Occasion<'a> {
     scene: &'a Scene,
     affairs: Affairs,
+    phase: Phase,
     view: u64,
 }
 
 impl Occasion<'_> {
-    fn leader(&self, views_later: i64) -> Site {
+    fn leader(&self, terms_later: i64) -> Site {
+        let views_later = terms_later * self.affairs.terms().length as i64;
         self.affairs.schedule.leader(self.view.saturating_add_signed(views_later))
     }
 
@@ -80,16 +88,43 @@ impl Occasion<'_> {
             _ => step.to.is_empty() || step.to.contains(&Party::Candidate),
         }
     }
+
+    /// What becomes of a message under [`Verb::Dangle`]: its delay, or nothing if it is dropped.
+    fn dangle(&self, step: &Move, kind: Kind, to: Peer) -> Option<Duration> {
+        let is_named = |peer: &Peer| !step.to.is_empty() && self.reaches(step, *peer);
+        let mut shown = self.scene.victims();
+        shown.sort_by_key(|peer| !is_named(peer));
+        shown.truncate(self.scene.honest_needed());
+        match kind {
+            Kind::Proposal | Kind::Block => {
+                shown.iter().any(|it| it.site == to.site).then_some(Duration::ZERO)
+            }
+            Kind::Notarize => (step.amount > 0 && self.reaches(step, to)).then(|| step.length()),
+            _ => (!is_of_ordering(kind)).then_some(Duration::ZERO),
+        }
+    }
+}
+
+/// Whether it helps others to end a view. A proposal only begins one.
+fn is_of_ordering(kind: Kind) -> bool {
+    (Kind::Notarize..=Kind::Repair).contains(&kind)
 }
 
 impl Player {
     pub fn new(moves: Arc<[Move]>, began: Duration) -> Self {
-        Self { moves, began, round: Mutex::default() }
+        let (round, first_epoch, queue) = Default::default();
+        Self { moves, began, round, first_epoch, queue }
     }
 
     fn occasion<'a>(&self, scene: &'a Scene, view: Option<u64>) -> Occasion<'a> {
         let view = view.unwrap_or_else(|| lock(&self.round).view().get());
-        Occasion { scene, affairs: scene.head().1, view }
+        let (progress, affairs) = scene.head();
+        let phase = match *self.first_epoch.get_or_init(|| progress.epoch) {
+            _ if affairs.open.is_some() => Phase::Resharing,
+            first if first < progress.epoch => Phase::After,
+            _ => Phase::Before,
+        };
+        Occasion { scene, affairs, phase, view }
     }
 
     /// Whether all conditions hold that do not concern a message.
@@ -100,6 +135,19 @@ impl Player {
             && at.names(&step.by, at.scene.me().site)
             && at.names(&step.leader, at.leader(0))
             && (step.lap.is_empty() || step.lap.contains(&lap))
+            && (step.phase.is_empty() || step.phase.contains(&at.phase))
+    }
+
+    /// Makes a move that keeps updates waiting.
+    fn hold_back(&self, block: &mut Block, step: &Move, scene: &Scene) {
+        let (mut queue, now) = (lock(&self.queue), scene.unix_time());
+        queue.note(&block.updates, &scene.cluster().origin, now);
+        let is_young = |update: &Bytes| queue.came_after(update, now.saturating_sub(step.length()));
+        block.updates.retain(|update| match step.verb {
+            Verb::Omit => !is_one_in(step.amount, update),
+            Verb::Shun => !(queue.is_of_busiest(update) && (step.amount == 0 || is_young(update))),
+            _ => !is_young(update),
+        });
     }
 
     async fn say_hello(&self, scene: &Scene, step: &Move) {
@@ -118,7 +166,7 @@ impl Player {
 
 impl Behaviour for Player {
     fn send(&self, scene: &Scene, letter: Letter) -> Vec<Letter> {
-        if let Some(entered) = begun_by(&letter) {
+        if let Some(entered) = begun_by(scene, &letter) {
             let mut round = lock(&self.round);
             *round = entered.max(*round);
         }
@@ -132,10 +180,19 @@ impl Behaviour for Player {
         let (mut letter, mut is_dropped, mut added) = (letter, false, Vec::new());
         let concern = |step: &&Move| step.kind.is_empty() || step.kind.contains(&kind);
         for step in self.moves.iter().filter(concern) {
-            if !self.applies(step, &at) || !at.reaches(step, to) {
+            if !self.applies(step, &at) {
                 continue;
             }
             match step.verb {
+                Verb::Dangle if scene.is_hostile(at.leader(0)) => match at.dangle(step, kind, to) {
+                    Some(delay) => letter.delay += delay,
+                    None => is_dropped = true,
+                },
+                _ if !at.reaches(step, to) => {}
+                Verb::Abstain => {
+                    is_dropped |=
+                        is_of_ordering(kind) || [Kind::Nonces, Kind::Shares].contains(&kind)
+                }
                 Verb::Drop => is_dropped = true,
                 Verb::Delay => letter.delay += step.length(),
                 Verb::Nullify | Verb::Finalize => added.extend(extra_vote(scene, step, &letter)),
@@ -148,7 +205,10 @@ impl Behaviour for Player {
     fn propose(&self, scene: &Scene, block: &mut Block) {
         let at = self.occasion(scene, Some(block.view));
         for step in self.moves.iter().filter(|step| self.applies(step, &at)) {
-            change(block, step, &at);
+            match step.verb {
+                Verb::Omit | Verb::Shun | Verb::Drag => self.hold_back(block, step, scene),
+                _ => change(block, step, &at),
+            }
         }
         // Voters would not look at a larger one.
         let bytes = borsh::object_length(&*block).unwrap_or_default();
@@ -181,7 +241,7 @@ fn classify(letter: &Letter) -> (Kind, Option<u64>) {
     }
     let kind = match (letter.lane, letter.read(Lane::Gossip)) {
         (_, Some(Gossip::Updates(_))) => Kind::Updates,
-        (_, Some(Gossip::Notice(_))) => Kind::Notice,
+        (_, Some(Gossip::Notice(_) | Gossip::Uptime(_))) => Kind::Notice,
         (Lane::Gossip, _) => Kind::Hello,
         (Lane::Blocks, _) => Kind::Want,
         (Lane::Leases, _) => Kind::Lease,
@@ -194,15 +254,18 @@ fn classify(letter: &Letter) -> (Kind, Option<u64>) {
     (kind, None)
 }
 
-/// The view after the one that a certificate ends.
-fn begun_by(letter: &Letter) -> Option<Round> {
-    letter.certificate().map(|(_, round)| Round::new(round.epoch(), round.view().next()))
+/// The view that a certificate begins. A nullification ends the whole term.
+fn begun_by(scene: &Scene, letter: &Letter) -> Option<Round> {
+    let (tag, round) = letter.certificate()?;
+    let (view, terms) = (round.view().get(), scene.head().1.terms());
+    let next = if tag == 1 { terms.next_start(view) } else { view.saturating_add(1) };
+    Some(Round::new(round.epoch(), View::new(next)))
 }
 
 fn extra_vote(scene: &Scene, step: &Move, letter: &Letter) -> Option<Letter> {
     let (round, proposal) = match letter.vote() {
         Some(Vote::Notarize(vote)) => (vote.proposal.round, Some(vote.proposal)),
-        _ => (begun_by(letter)?, None),
+        _ => (begun_by(scene, letter)?, None),
     };
     let vote = match step.verb {
         Verb::Finalize => Vote::Finalize(Finalize::sign(&scene.voter()?, proposal?)?),

@@ -4,7 +4,7 @@ use super::plan::{AttackPlan, SITES};
 use crate::{
     hostile::{
         Attack,
-        moves::{Kind, Lap, Move, Party, Verb},
+        moves::{Kind, Lap, Move, Party, Phase, Verb},
     },
     zone::Dice,
 };
@@ -43,8 +43,9 @@ pub struct Mutator {
 fn weight(verb: &Verb) -> u32 {
     match verb {
         Verb::Drop | Verb::Delay => 24,
-        Verb::Censor => 8,
-        Verb::Nullify | Verb::HideFence | Verb::Forge => 5,
+        Verb::Censor | Verb::Abstain | Verb::Dangle => 8,
+        Verb::Nullify | Verb::HideFence | Verb::Forge | Verb::Drag => 5,
+        Verb::Omit | Verb::Shun => 3,
         Verb::Equivocate | Verb::HideRelease | Verb::HideGrant | Verb::Shortcut => 3,
         Verb::Finalize | Verb::Accuse | Verb::Hello | Verb::Ticket | Verb::CensorNotices => 2,
         _ => 1,
@@ -64,6 +65,7 @@ fn object(verb: Verb) -> Object {
     match verb {
         Ticket | Shortcut | Register | Pad => Object::Other,
         Censor | CensorNotices | Forge | Repeat | Stuff | Accuse => Object::Block,
+        Omit | Shun | Drag => Object::Block,
         StuffPadded | Inflate | Postdate | Backdate | Misplace => Object::Block,
         _ => Object::Message,
     }
@@ -149,6 +151,9 @@ impl Mutator {
         if self.dice.random_bool(0.05) {
             self.draw_lap(&mut new);
         }
+        if self.has_recoveries && self.dice.random_bool(0.2) {
+            self.draw_phase(&mut new);
+        }
         if self.dice.random_bool(0.1) {
             self.draw_times(&mut new);
         }
@@ -171,13 +176,14 @@ impl Mutator {
             10..13 => self.draw_recipients(step),
             13..15 => self.draw_leaders(step),
             15 => self.draw_maker(step),
+            16 if self.dice.random() => self.draw_phase(step),
             16 => self.draw_lap(step),
             17 => self.draw_times(step),
             _ => match self.dice.random_range(0..5) {
                 0 => step.to.clear(),
                 1 => step.leader.clear(),
                 2 => step.by.clear(),
-                3 => step.lap.clear(),
+                3 => (step.lap, step.phase) = Default::default(),
                 _ => (step.from_ms, step.until_ms) = (0, 0),
             },
         }
@@ -186,8 +192,12 @@ impl Mutator {
     fn amount(&mut self, verb: Verb) -> u32 {
         let longest_view_ms = 4 * self.delay_ms() + 150;
         match verb {
-            Verb::Delay => self.dice.random_range(1..=longest_view_ms),
+            Verb::Delay | Verb::Drag => self.dice.random_range(1..=longest_view_ms),
             Verb::Nullify | Verb::Finalize => self.dice.random_range(0..=longest_view_ms),
+            Verb::Dangle | Verb::Shun => {
+                self.dice.random_range(0..=longest_view_ms) * self.pick(&[0, 1, 1, 1])
+            }
+            Verb::Omit => self.pick(&[2, 10, 40]),
             Verb::Inflate => self.pick(&[100, 500, 2_000]),
             Verb::Forge | Verb::Stuff | Verb::StuffPadded => self.pick(&[1, 1, 8, 64]),
             Verb::Repeat => self.dice.random_range(1..=7),
@@ -268,6 +278,12 @@ impl Mutator {
     fn draw_lap(&mut self, step: &mut Move) {
         if object(step.verb) != Object::Other {
             step.lap = [self.pick(Lap::value_variants())].into();
+        }
+    }
+
+    fn draw_phase(&mut self, step: &mut Move) {
+        if object(step.verb) != Object::Other {
+            self.toggle(&mut step.phase, Phase::value_variants());
         }
     }
 
