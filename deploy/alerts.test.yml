@@ -295,6 +295,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="SeptetClusterEnded"}', value: 1 }
 
+  - name: an outside clock that is down or has missed a pause
+    interval: 1m
+    input_series:
+      - { series: 'septet_clock_failing{job="septet",instance="a"}', values: 1x10 }
+      - { series: 'septet_missed_pause{job="septet",instance="a"}', values: 0x10 }
+      - { series: 'septet_clock_failing{job="septet",instance="b"}', values: 0x10 }
+      - { series: 'septet_missed_pause{job="septet",instance="b"}', values: 1x10 }
+      - { series: 'septet_clock_failing{job="septet",instance="c"}', values: 0x10 }
+      - { series: 'septet_missed_pause{job="septet",instance="c"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="SeptetClockUntrusted"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: "{}", value: 2 }
+
   - name: mirrors under another job neither count as sites nor outvote them (bug 688)
     interval: 1m
     input_series:

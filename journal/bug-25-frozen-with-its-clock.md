@@ -15,6 +15,7 @@ tell of the freeze only after that query.
 Transfers, mirrors and the fence that `export` asks for go by the same time as queries. Release 0.1.0 had left this cure out for the sake of speed.
 
 The wait is skipped if all sites are on loopback, or if the administrator sets `never_paused`. No clock was found that cannot freeze with its machine: the hypervisor provides them all.
+That was wrong: see [outside-clock](outside-clock.md).
 
 **Cost** (D73, and the figures for queries). Every answer takes a round trip to the fourth nearest peer and up to 100 ms more. That is 50 to 150 ms with 25 ms between sites, against 0.2 ms, and about 18,000 queries wait at full load. These figures are arithmetic. One run on a busy machine, with 10 updates a second, measured 78 to 164 ms for 60 referrals, and up to 263 ms for the SOA.
 The wait counts towards a query's 500 ms (D8), so less is left for a name that is changing.

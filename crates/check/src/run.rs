@@ -75,7 +75,7 @@ pub struct Options {
 enum Clock {
     /// `never_paused = true`, which is the default on loopback
     Shared,
-    /// `never_paused = false`, which is the default of real sites
+    /// `never_paused = false`, as for a real site with no outside clock
     Peers,
 }
 

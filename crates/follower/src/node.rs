@@ -9,9 +9,13 @@ use crate::{
 };
 use anyhow::Context as _;
 use commonware_utils::sync::Mutex;
-use septet_ledger::{Cluster, Roster, Settings, Site, SiteCard};
+use septet_ledger::{ClockStatus, ClockWay, Cluster, Roster, Settings, Site, SiteCard};
 use septet_protocol::{Identity, Timing, timing::as_ms};
-use std::sync::Arc;
+use septet_server::Exposed;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// Who a process is, which clocks it reads, and where it reports.
 pub struct Node {
@@ -33,6 +37,8 @@ pub struct Node {
     pub uptime: Uptime,
     /// What it compares dates with, as in [`septet_server::since_boot`]. At first that is its uptime.
     pub since_boot: Uptime,
+    /// How it rules out a pause. Only a real process has chosen that.
+    pub clock_way: OnceLock<ClockWay>,
     /// [`Honest`], except in the lab.
     pub hooks: Arc<dyn Hooks>,
     /// Its counters.
@@ -61,6 +67,7 @@ impl Node {
             meter: Meter::new(uptime.clone()),
             since_boot: uptime.clone(),
             uptime,
+            clock_way: OnceLock::new(),
             hooks: Arc::new(Honest),
             problems: Problems::default(),
             cluster,
@@ -80,6 +87,24 @@ impl Node {
     /// The uptime that goes with its dates.
     pub fn uptime_ms(&self) -> u64 {
         (self.since_boot)().as_millis() as u64
+    }
+
+    /// That of the clock which `exposed` reads. Asking the peers instead takes `round_trip`.
+    pub fn clock_status(
+        &self,
+        exposed: &Exposed,
+        round_trip: Option<Duration>,
+    ) -> Option<ClockStatus> {
+        let (way, health) = (*self.clock_way.get()?, exposed.clock_health((self.uptime)()));
+        let has_clock = !matches!(way, ClockWay::NeverPaused | ClockWay::Peers);
+        let status = ClockStatus {
+            way,
+            is_failing: has_clock && health.round_trip.is_none(),
+            has_missed_a_pause: health.has_missed_a_pause,
+            wait_us: None,
+        };
+        let wait = if status.asks_peers() { round_trip } else { health.round_trip };
+        Some(ClockStatus { wait_us: wait.map(|it| it.as_micros() as u32), ..status })
     }
 
     /// The card of this machine, which may not be in the roster yet, or any more.

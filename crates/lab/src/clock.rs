@@ -9,12 +9,14 @@ use serde::Serialize;
 pub enum Clock {
     /// They share a kernel, and can only stop together. This is the default on loopback
     Shared,
-    /// Each answer waits for a round trip to the other sites. This is the default of real sites
+    /// They ask an NTP server that the lab starts. In the simulator every other machine reads its host's clock instead
+    Timekeeper,
+    /// They have no outside clock, so each answer waits for a round trip to the other sites
     Peers,
 }
 
 impl Clock {
-    /// The setting in site.toml.
+    /// Whether the sites count on that.
     pub fn never_paused(self) -> bool {
         self == Self::Shared
     }

@@ -20,6 +20,7 @@ pub mod model;
 pub mod outside;
 pub mod sim;
 pub mod stranger;
+pub mod timekeeper;
 pub mod up;
 pub mod zone;
 

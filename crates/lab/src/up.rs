@@ -26,6 +26,9 @@ use std::{
     time::Duration,
 };
 
+/// In the cluster's folder.
+const TIMEKEEPER_FILE: &str = "timekeeper";
+
 /// Those of `septet up`, and the lab's.
 #[derive(clap::Args)]
 pub struct Options {
@@ -76,7 +79,9 @@ fn behaviours() -> String {
 /// Runs a cluster until SIGINT or SIGTERM.
 pub fn run(options: Options) -> Result<()> {
     let Options { mut up, delay_ms, clock, hostile, attack_from, partitions, no_fences } = options;
-    up.never_paused = clock.map(Clock::never_paused);
+    let keeper_file = up.dir.join(TIMEKEEPER_FILE);
+    let timekeeper = start_timekeeper(clock, &keeper_file)?;
+    up.clock = clock.map(|it| (timekeeper, timekeeper.is_none().then_some(it.never_paused())));
     let delay = Duration::from_millis(delay_ms.into());
     let played = up.timing.delays.unwrap_or(Delays::uniform(delay));
     if delay > Delays::default().longest() && !up.dir.join("genesis.json").exists() {
@@ -91,6 +96,7 @@ pub fn run(options: Options) -> Result<()> {
             let exists = |site: &Site| genesis.sites.iter().any(|card| card.id == *site);
             ensure!(plan.gang().iter().all(exists), "--hostile names a site that does not exist");
             cue::give(&attack_file, &plan_from(Moment::Start))?;
+            cue::give(&keeper_file, &timekeeper.map(|it| it.to_string()).unwrap_or_default())?;
             if partitions {
                 heed_partitions(&dir.join(cue::PARTITION), cuts.clone())?;
             }
@@ -110,6 +116,16 @@ pub fn run(options: Options) -> Result<()> {
         Moment::Ready => Ok(cue::give(&attack_file, &plan.to_string())?),
         Moment::Start | Moment::Cue => Ok(()),
     })
+}
+
+/// Starts one if `clock` says so, or if the last run has left its address in `file`.
+fn start_timekeeper(clock: Option<Clock>, file: &Path) -> Result<Option<SocketAddr>> {
+    let address = match clock {
+        Some(clock) => (clock == Clock::Timekeeper).then_some(([127, 0, 0, 1], 0).into()),
+        None => std::fs::read_to_string(file).ok().and_then(|it| it.trim().parse().ok()),
+    };
+    let started = address.map(crate::timekeeper::start).transpose();
+    started.context("cannot start the timekeeper: give --clock timekeeper for a new port")
 }
 
 /// Starts with no link cut. Each partition is confirmed by a copy of its file.

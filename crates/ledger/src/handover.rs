@@ -181,6 +181,8 @@ pub enum Report {
     Ticketed(Member, #[serde(with = "hex")] Vec<u8>),
     /// It could not bind its port for mirrors, and its sandbox lets it try no more.
     NoFeedPort,
+    /// Its peers have shown it a pause that its way of ruling one out has missed.
+    MissedPause,
     /// It has obeyed [`Order::Serve`].
     Serving,
     /// It answers for the site, but the log does not name the key that it proves to mirrors, so it wants

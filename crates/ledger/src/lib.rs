@@ -12,6 +12,7 @@ mod census;
 pub mod chain;
 mod charter;
 mod clock;
+mod clock_status;
 mod cluster;
 pub mod contained;
 mod delays;
@@ -71,6 +72,7 @@ pub use charter::Charter;
 pub use clock::{
     CONFIRMATION_SLACK_MS, Clock, DateRange, MAX_CLOCK_SKEW_MS, MAX_DATE_STEP_MS, UptimeReport,
 };
+pub use clock_status::{ClockStatus, ClockWay};
 pub use cluster::Cluster;
 pub use delays::Delays;
 pub use execute::{Decided, Executed, Fork, Ledger, Messages, Rehearsal};

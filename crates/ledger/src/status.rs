@@ -30,6 +30,8 @@ pub struct Status {
     pub serial_period_ms: u32,
     /// Whether it can answer unmarked without asking its peers.
     pub has_lease: bool,
+    /// How it rules out that its machine was paused.
+    pub clock: Option<crate::ClockStatus>,
     /// Whether it gives marked answers: it knows of an outage, or has been told to serve anyway.
     pub is_in_outage: bool,
     /// Whether it also refuses queries for the SOA, since a higher serial may have been shown.

@@ -358,7 +358,7 @@ impl Mirror {
         port: usize,
         mut sender: Sender<impl Sink>,
     ) -> Result<Infallible> {
-        let demand = self.exposed.demand().expect("it was made so");
+        let demand = self.exposed.demand();
         let (mut heartbeat, mut asked_at) = (pin!(ctx.sleep(HEARTBEAT)), Duration::ZERO);
         loop {
             let is_wanted = async {

@@ -18,6 +18,7 @@ pub mod leases;
 pub mod mirror;
 pub mod outage;
 pub mod pacemaker;
+pub mod pauses;
 pub mod publication;
 pub mod rejoin;
 mod round_trips;

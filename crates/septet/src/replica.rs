@@ -2,7 +2,7 @@
 
 use crate::process;
 use anyhow::{Context, Result};
-use septet_ledger::{Level, Watermark, handover::Report};
+use septet_ledger::{ClockWay, Level, Watermark, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{
     Conduct, Recalled,
@@ -98,6 +98,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
             date_ms: septet_protocol::timing::as_ms(std::time::SystemTime::now()),
             uptime_ms: septet_server::since_boot().as_millis() as u64,
         });
+    let clock = config.clock(&folder, &cluster.genesis.sites);
+    let (has_missed_a_pause, clock) = (clock.has_missed_a_pause, clock.open());
     let mut gaps = Vec::new();
     // Rule: no thread has been started yet, so this binds them all.
     if !options.unconfined {
@@ -110,7 +112,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     }
     let segments = septet_server::shared_file::inherit_channel()
         .filter(|_| septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none());
-    let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
+    let may_be_paused = clock.0 != ClockWay::NeverPaused;
     septet_replica::process::run(Setup {
         replaced,
         predecessors,
@@ -135,6 +137,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
             witnessed_height: options.witnessed_height,
             may_be_paused,
         },
+        clock,
+        has_missed_a_pause,
         dns,
         dns_settings: config.dns,
         http,

@@ -1,7 +1,7 @@
-//! How the queries at a mirror make it ask its replica.
+//! How queries make a site ask its peers, or a mirror its replica.
 //!
-//! A mirror's view covers only the queries that arrived before its last ask left. All threads share
-//! the asks, so one round trip serves every query that has come by then.
+//! Without an [outside clock](crate::outside), a view covers only the queries that arrived before its
+//! last ask left. All threads share the asks, so one round trip serves every query that has come by then.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};

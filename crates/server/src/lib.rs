@@ -17,6 +17,7 @@ mod hatch;
 mod intake;
 mod listener;
 mod lobby;
+pub mod outside;
 mod quota_order;
 mod repeats;
 mod respond;

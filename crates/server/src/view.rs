@@ -1,5 +1,6 @@
 //! What a replica has decided about freshness, for the server to enforce.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +49,9 @@ pub struct Unsealed {
 pub struct Outage {
     /// It covers the queries that arrived at or before this time.
     pub until: Duration,
+    /// If that is kept in the past because the machine may be paused: from the first ask for its
+    /// pledges to their end. Only an [outside clock](crate::outside) makes use of this.
+    pub pledged: Range<Duration>,
     /// The source of the answers.
     pub version: Arc<Served>,
     /// What a saved update may have changed since. An answer that reads any of it is refused.
@@ -82,6 +86,7 @@ impl Outage {
     pub fn lasting(version: Arc<Served>) -> Outage {
         Outage {
             until: Duration::MAX,
+            pledged: Range::default(),
             version,
             doubts: Fences::default(),
             is_serial_sure: true,
@@ -118,8 +123,10 @@ pub struct View {
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
     /// If that is kept in the past because the machine may be paused: when its grants run out.
-    /// No query goes by this.
+    /// Only an [outside clock](crate::outside) lets a query go by this.
     pub granted_until: Duration,
+    /// None of those grants was asked for earlier.
+    pub granted_since: Duration,
     /// Out of reach of a quorum, or stalled. No query waits for a lease or a version.
     pub cut_off: bool,
     /// It is only stalled, and grants still come. A query that no lease covers may wait for those.

@@ -44,7 +44,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     warnings.extend(token_warnings);
     warnings.extend(check_witness(WitnessFile::of(folder, config, &handout.cluster()?))?);
     warnings.extend(folder.strays());
-    warnings.extend(config.open_choice(&genesis.sites).map(String::from));
+    config.clock(folder, &genesis.sites).check()?;
     let card = handout.card().expect("its key is on one");
     warnings.extend(lacks_host(card.host));
     if config.http_listen.port() != card.http_port {

@@ -1,6 +1,6 @@
 //! site.toml: the settings that concern one machine alone.
 
-use crate::{Folder, Handout, Mirrors, files};
+use crate::{ClockSettings, Folder, Handout, Mirrors, files};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Site, SiteCard};
 use septet_server::Settings;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     net::{IpAddr, SocketAddr},
     num::{NonZeroU32, NonZeroUsize},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 /// Every setting, commented out, with what it is for.
@@ -41,11 +41,15 @@ pub struct Config {
     /// serial that is in doubt.
     #[serde(default)]
     pub serve_stale: bool,
-    /// The administrator's word that nothing ever stops this machine together with its clocks.
+    /// An NTP server on another machine nearby, by which the site rules out that it was paused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timekeeper: Option<SocketAddr>,
+    /// The administrator's word that nothing ever stops this machine together with its clocks. With
+    /// false, the site counts on no clock but a timekeeper.
     ///
-    /// With it an answer takes 0.2 ms, and without it a round trip to the peers and up to 100 ms. It is
-    /// off because a paused machine would give stale answers. Turn it on for a machine that is not
-    /// virtual (journal/bug-25-frozen-with-its-clock.md).
+    /// True saves a virtual machine without an outside clock a round trip to the peers for each answer.
+    /// It is off because a paused machine would give stale answers. Turn it on only for a physical
+    /// machine that is not recognized as one (journal/outside-clock.md).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub never_paused: Option<bool>,
     /// The administrator's consent to run beyond loopback on a kernel without Landlock or seccomp.
@@ -95,8 +99,12 @@ pub struct Pin {
 impl Config {
     /// Reads the settings of the site in `folder`.
     pub fn load(folder: &Folder) -> Result<Self> {
-        let path = folder.config_file();
-        let config = Self { format: None, ..files::read_toml(&path)? };
+        Self::read(&folder.config_file())
+    }
+
+    /// Reads a site.toml that may lie anywhere.
+    pub fn read(path: &Path) -> Result<Self> {
+        let config = Self { format: None, ..files::read_toml(path)? };
         ensure!(!config.dns_listen.is_empty(), "{}: dns_listen is empty", path.display());
         config.dns.check().with_context(|| path.display().to_string())?;
         let mirrors = config.mirrors.iter().try_for_each(Mirrors::check);
@@ -129,15 +137,17 @@ impl Config {
     /// Whether this machine may stand still with its clocks while others of the `sites` run. Sites on
     /// loopback share one kernel, and so stop together.
     pub fn may_be_paused(&self, sites: &[SiteCard]) -> bool {
-        !self.never_paused.unwrap_or_else(|| sites.iter().all(|card| card.host.is_loopback()))
+        self.timekeeper.is_some() || !self.never_paused.unwrap_or_else(|| are_on_loopback(sites))
     }
 
-    /// What an administrator must know who has not said whether that is so.
-    pub fn open_choice(&self, sites: &[SiteCard]) -> Option<&'static str> {
-        (self.never_paused.is_none() && self.may_be_paused(sites)).then_some(
-            "each answer waits for a round trip to the other sites, in case this machine is paused: \
-             set never_paused in site.toml to true or false, as docs/site.md#paused-machines explains",
-        )
+    /// Those of the site in `folder`, which is one of `sites`.
+    pub fn clock(&self, folder: &Folder, sites: &[SiteCard]) -> ClockSettings {
+        ClockSettings {
+            timekeeper: self.timekeeper,
+            never_paused: self.never_paused,
+            is_trial: are_on_loopback(sites),
+            has_missed_a_pause: folder.missed_pause_file().exists(),
+        }
     }
 
     /// Replaces the settings of the site in `folder`.
@@ -168,6 +178,10 @@ impl Config {
     }
 }
 
+fn are_on_loopback(sites: &[SiteCard]) -> bool {
+    sites.iter().all(|card| card.host.is_loopback())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -176,15 +190,14 @@ mod tests {
     fn a_machine_may_be_paused_unless_all_sites_are_on_it_or_its_administrator_denies_that() {
         let mut sites = septet_ledger::testing::Log::new(1, 1).cluster.genesis.sites.clone();
         let least = "id = 1\ndns_listen = []\nhttp_listen = '[::1]:1'\npeer_listen = '::1'\n";
-        let configs = ["", "never_paused = true", "never_paused = false"]
+        let named = "never_paused = true\ntimekeeper = '192.0.2.9:123'";
+        let configs = ["", "never_paused = true", "never_paused = false", named]
             .map(|line| toml::from_str::<Config>(&format!("{least}{line}")).unwrap());
-        let judge = |sites: &[SiteCard]| {
-            configs.each_ref().map(|it| (it.may_be_paused(sites), it.open_choice(sites).is_some()))
-        };
+        let judge = |sites: &[SiteCard]| configs.each_ref().map(|it| it.may_be_paused(sites));
         sites.iter_mut().for_each(|card| card.host = [127, 0, 0, card.id].into());
-        assert_eq!(judge(&sites), [(false, false), (false, false), (true, false)]);
+        assert_eq!(judge(&sites), [false, false, true, true]);
         sites[6].host = [192, 0, 2, 7].into();
-        assert_eq!(judge(&sites), [(true, true), (false, false), (true, false)]);
+        assert_eq!(judge(&sites), [true, false, true, true]);
     }
 
     #[test]

@@ -9,6 +9,7 @@
 pub mod access;
 mod archive;
 mod check;
+mod clock;
 mod config;
 pub mod control;
 mod driver;
@@ -34,6 +35,7 @@ mod volumes;
 pub mod witness;
 
 pub use check::check;
+pub use clock::ClockSettings;
 pub use config::{Config, Pin};
 pub use driver::{Options, mirror::run_mirror, run};
 pub use handout::Handout;

@@ -67,6 +67,11 @@ impl Folder {
         self.0.join("site.toml")
     }
 
+    /// While this exists, the site trusts no clock, since one has missed a pause.
+    pub fn missed_pause_file(&self) -> PathBuf {
+        self.0.join("missed-pause")
+    }
+
     /// What the site made public when it was set up.
     pub fn card_file(&self) -> PathBuf {
         self.0.join("card.json")

@@ -56,6 +56,8 @@ pub struct Report {
     server_cores: f64,
     query_p50_ms: f64,
     query_p99_ms: f64,
+    #[serde(flatten)]
+    kinds: super::tally::Kinds,
     send_lag_p99_ms: f64,
     query_loss_percent: f64,
     wrong_answers: u64,
@@ -99,6 +101,7 @@ pub fn run(options: Options) -> Result<Report> {
         server_cores: ratio(cpu.as_millis() as u64, f64::from(seconds) * 1e3),
         query_p50_ms: quantile_ms(&all_ns, 0.5),
         query_p99_ms: quantile_ms(&all_ns, 0.99),
+        kinds: tally.kinds(),
         send_lag_p99_ms: quantile_ms(&tally.lag_ns, 0.99),
         query_loss_percent: loss_percent(&tally),
         wrong_answers: run.findings.wrong.load(Relaxed),

@@ -51,6 +51,9 @@ pub struct Report {
     pub still_query_p99_ms: f64,
     /// The same for those alone: for the SOA, or for a name in the midst of its update.
     pub fenced_query_p99_ms: f64,
+    /// The times of each kind of answer.
+    #[serde(flatten)]
+    pub kinds: super::tally::Kinds,
     /// How late queries were sent. If this is most of `query_p99_ms`, the load was short of CPU.
     pub send_lag_p99_ms: f64,
     /// Queries with no answer within two seconds, failed ones included.
@@ -161,6 +164,7 @@ impl Report {
             queries_per_s: ratio(answered, options.seconds.into()),
             query_p50_ms: quantile_ms(&all_ns, 0.5),
             query_p99_ms: quantile_ms(&all_ns, 0.99),
+            kinds: tally.kinds(),
             still_query_p99_ms: quantile_ms(&tally.still_ns, 0.99),
             fenced_query_p99_ms: quantile_ms(&tally.fenced_ns, 0.99),
             send_lag_p99_ms: quantile_ms(&tally.lag_ns, 0.99),

@@ -24,6 +24,7 @@ impl Behaviour for FalseLease {
             disk_is_slow: false,
             votes_late: false,
             ask,
+            is_urgent: false,
             grant,
             tags: tags.clone(),
         };

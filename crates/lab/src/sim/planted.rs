@@ -67,6 +67,8 @@ pub enum Bug {
     EagerSoa,
     /// A site refuses in an outage too
     DarkOutage,
+    /// With `--clock timekeeper`: the outside clock stops with the machine
+    FrozenClock,
 }
 
 impl Bug {

@@ -2,10 +2,12 @@
 
 use super::{
     machine::{Files, Host, Life, Network},
+    outside::{self, Outside},
     planted::Bug,
     tap::Tap,
     witness::{WRITE_TIME, Witness},
 };
+use crate::clock::Clock;
 use anyhow::Result;
 use bytes::Bytes;
 use commonware_macros::select;
@@ -74,11 +76,25 @@ pub struct Setup {
     pub next_release: Arc<Cluster>,
     pub upgraded: RefCell<std::collections::BTreeSet<septet_ledger::Site>>,
     pub policy: Policy,
+    pub clock: Clock,
     pub store_limits: StoreLimits,
     pub bug: Option<Bug>,
 }
 
 impl Setup {
+    pub fn set_clock(&mut self, clock: Clock) {
+        (self.clock, self.policy.may_be_paused) = (clock, !clock.never_paused());
+    }
+
+    /// What the machine with this `number` reads.
+    pub fn outside(&self, number: septet_ledger::Site) -> Option<Outside> {
+        (self.clock == Clock::Timekeeper).then_some(match self.bug {
+            Some(Bug::FrozenClock) => Outside::Frozen,
+            _ if number % 2 == 1 => Outside::Timekeeper,
+            _ => Outside::Kernel,
+        })
+    }
+
     /// The cluster as the release at `site` knows it.
     pub fn cluster_at(&self, site: septet_ledger::Site) -> &Arc<Cluster> {
         if self.upgraded.borrow().contains(&site) { &self.next_release } else { &self.cluster }
@@ -173,6 +189,13 @@ impl Process {
             tasks,
         };
 
+        if let Some(kind) = setup.outside(process.life().machine.site) {
+            let tap = process.tap.clone();
+            process.spawn("clock", move |replica, host| {
+                let wake = move || tap.published.notify_waiters();
+                outside::run(kind, host, replica.exposed().clone(), wake)
+            });
+        }
         let heard = process.heard.clone();
         process.spawn("replica", |replica, host| async move {
             let life = host.life.clone();
@@ -267,6 +290,9 @@ impl Process {
         life.awake().await?;
         if let Some(reply) = self.tap.hostile.intercept(query, Transport::Tcp, &exposed.view()) {
             return Some(reply).filter(|reply| !reply.is_empty());
+        }
+        if exposed.view().lease_until < life.machine.uptime() {
+            exposed.want(life.machine.uptime());
         }
         respond(life, query, || exposed.view(), || self.tap.published.notified()).await
     }

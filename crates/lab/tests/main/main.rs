@@ -17,4 +17,5 @@ mod raise;
 mod search;
 mod simulation;
 mod ticks;
+mod timekeeper;
 mod upgrade;

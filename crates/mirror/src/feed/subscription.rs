@@ -57,6 +57,9 @@ impl<'a> Subscription<'a> {
     ) -> Result<Infallible> {
         loop {
             let arrived = self.feed.node.meter.now();
+            if self.feed.exposed.view().lease_until < arrived {
+                self.feed.exposed.want(arrived);
+            }
             self.state.update(|(subscriber, is_asked)| {
                 subscriber.hear(ask, arrived);
                 *is_asked = true;

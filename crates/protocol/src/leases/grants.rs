@@ -11,6 +11,9 @@ use std::{collections::BTreeMap, time::Duration};
 const DRIFT_PERCENT: u32 = 3;
 /// Floors of one peer's grants that this replica has yet to reach.
 const MAX_UNREACHED: usize = 32;
+/// No honest grantor holds an ask for so long. A hostile one could otherwise name an ask from before
+/// the holder's oldest reading of its outside clock, and so make that clock useless.
+const MAX_HELD: Duration = Duration::from_secs(4);
 
 /// A grantor keeps its promise for this long if it has said `length`.
 pub fn with_drift(length: Duration) -> Duration {
@@ -114,11 +117,14 @@ pub struct Term {
     pub asked_at: Duration,
     /// Those that arrived by then, if that clock has never stood still.
     pub until: Duration,
+    /// When the grant was asked for that lasts so long.
+    pub since: Duration,
 }
 
 impl Term {
     fn later(self, other: Self) -> Self {
-        Self { asked_at: self.asked_at.max(other.asked_at), until: self.until.max(other.until) }
+        let longer = std::cmp::max_by_key(self, other, |it| (it.until, it.since));
+        Self { asked_at: self.asked_at.max(other.asked_at), ..longer }
     }
 }
 
@@ -142,9 +148,10 @@ impl Received {
         if self.unreached.len() >= MAX_UNREACHED {
             self.unreached.pop_last();
         }
-        let until = (given_at + length).min(now + longest);
+        let until = (given_at + length).min(now.min(asked_at + MAX_HELD) + longest);
         let term = self.unreached.entry(floor).or_default();
-        *term = term.later(Term { asked_at: asked_at.min(now), until });
+        let asked_at = asked_at.min(now);
+        *term = term.later(Term { asked_at, until, since: asked_at });
     }
 
     /// Rule: a grant counts only once the holder has fenced its floor.

@@ -20,6 +20,8 @@ pub struct Message {
     pub conditional: Option<ConditionalRelease>,
     /// Asks for grants. This is the time of sending in microseconds, on the sender's clock.
     pub ask: Option<u64>,
+    /// Queries wait for that ask, so it wants a grant at once. One with no length will do.
+    pub is_urgent: bool,
     /// Answers the recipient's latest ask.
     pub grant: Option<Grant>,
     /// The sender's disk is slow. That bears on no lease, only on the timeouts of views.

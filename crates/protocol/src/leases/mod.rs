@@ -34,10 +34,12 @@ mod heights;
 mod lateness;
 mod message;
 mod partition;
+mod urgent;
 
 pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
 pub use message::{ConditionalRelease, Grant, Message, Run};
+pub use urgent::URGENT_ASK_PERIOD;
 
 use crate::{Identity, Peer, Timing, timing::MAX_STRETCH};
 use deferred::Deferred;
@@ -100,6 +102,8 @@ struct PeerState {
     disk_is_slow: bool,
     votes_late: bool,
     given: Given,
+    /// When its next urgent ask may be granted.
+    urgent_at: Duration,
     lateness: Lateness,
     received: Received,
 }
@@ -310,6 +314,9 @@ impl Leases {
             let longest = self.timing.lease(self.me.site, from.site) + self.stretch;
             peer.received.add(grant, longest, now);
         }
+        if message.is_urgent {
+            self.grant_at_once(from, now);
+        }
     }
 
     /// Draws all conclusions from the events since the last call.
@@ -456,6 +463,12 @@ impl Leases {
     /// Queries that arrived by then may be answered unmarked.
     pub fn lease_until(&self) -> Duration {
         if self.has_relinquished { Duration::ZERO } else { self.lease_until }
+    }
+
+    /// When the grants behind that lease were asked for, at the earliest.
+    pub fn lease_since(&self) -> Duration {
+        let terms = self.grantors().map(Received::term).filter(|it| it.until >= self.lease_until);
+        kth_greatest(terms.map(|it| it.since), self.quorum)
     }
 
     /// The same for a machine that may be paused with its clocks. No length of time counts there, so

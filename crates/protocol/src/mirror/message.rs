@@ -161,7 +161,7 @@ impl Outlook {
         let View {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
             is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
-            lease_until: _, granted_until: _,
+            lease_until: _, granted_until: _, granted_since: _,
         } = view.clone();
         let (mut named, mut sets) = (Versions::default(), Sets::default());
         let outlook = Self {
@@ -170,7 +170,8 @@ impl Outlook {
             unsealed: unsealed.map(|Unsealed { served, fences }| {
                 (named.add(&served, false), sets.plan(&fences))
             }),
-            outage: outage.map(|Outage { version, doubts, is_serial_sure, denials, until: _ }| {
+            outage: outage.map(|outage| {
+                let Outage { version, doubts, is_serial_sure, denials, until: _, pledged: _ } = outage;
                 (named.add(&version, true), sets.plan(&doubts), is_serial_sure, denials)
             }),
             fallback: fallback.map(|it| named.add(&it, true)),
@@ -214,7 +215,7 @@ impl Outlook {
         }
         if let Some((id, doubts, is_serial_sure, denials)) = outage {
             let (version, doubts, until) = (find(id, true)?, sets.build(doubts)?, Duration::ZERO);
-            view.outage = Some(Outage { until, version, doubts, is_serial_sure, denials });
+            view.outage = Some(Outage { until, doubts, is_serial_sure, denials, ..Outage::lasting(version) });
         }
         Some((view, named))
     }

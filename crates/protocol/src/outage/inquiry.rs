@@ -398,6 +398,17 @@ impl Tally {
         Finding::Outage(until, pledged)
     }
 
+    /// How long [that finding](Self::find) holds if no time is lost, at a site whose pledges end when they
+    /// were asked for. It rests only on those that were asked for at `since` or later.
+    fn end_of_pledges(&self, since: Duration, own: Position, now: Duration) -> Duration {
+        let (_, pledges) = self.sort(own, now);
+        let end = |Pledge(_, asked_at, doubts): &Pledge| {
+            asked_at.saturating_add(self.timing.pledge_counted(doubts.position.height, own.height))
+        };
+        let ends = pledges.iter().filter(|it| it.1 >= since).map(end);
+        ends.fold(now + self.timing.renewal, Duration::min)
+    }
+
     /// The facts that more than f sites do not leave in no doubt. None if so many know better.
     pub(super) fn doubted_by_more_than_f(
         &self,
@@ -636,11 +647,15 @@ impl Inquiry {
             );
             self.gone = gone;
         }
+        let pledged = match self.policy.may_be_paused {
+            true => until..self.tally.end_of_pledges(until, position, now),
+            false => Default::default(),
+        };
         let outage = self.last.as_ref().map(|(.., outage)| match outage.denials {
             Denials::WithOlderSoa(_) if !outage.is_serial_sure => {
-                Outage { until, ..outage.clone() }
+                Outage { until, pledged, ..outage.clone() }
             }
-            _ => Outage { until, denials, ..outage.clone() },
+            _ => Outage { until, pledged, denials, ..outage.clone() },
         });
         Conclusion {
             awaits_pledges: outage.is_some(),

@@ -54,6 +54,10 @@ pub enum Event {
         /// Whether the signers have more work than they can do.
         is_saturated: bool,
     },
+    /// Queries wait for grants, so it is time to ask these peers again.
+    Demanded(Vec<Identity>),
+    /// The machine may be paused, whatever its administrator has said.
+    Paused,
     /// See [`Leases::stretch_by`].
     Stretched(Duration),
 }
@@ -171,6 +175,8 @@ impl Publication {
                     if is_saturated { Duration::ZERO } else { self.leases.timing().backlog };
                 self.leases.renew(linked, now);
             }
+            Event::Demanded(linked) => self.leases.ask_at_once(linked, now),
+            Event::Paused => self.may_be_paused = true,
             Event::Stretched(stretch) => self.leases.stretch_by(stretch),
         }
     }
@@ -304,6 +310,7 @@ impl Publication {
         let newest = self.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
         view.connecting = timing.connecting;
         view.granted_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        view.granted_since = leases.lease_since();
         view.lease_until = match self.may_be_paused {
             true => leases.confirmed_until().min(view.granted_until),
             false => view.granted_until,
@@ -335,6 +342,7 @@ fn gist(view: &View) -> impl PartialEq + use<> {
     (
         view.lease_until,
         view.granted_until,
+        view.granted_since,
         view.wait_limit,
         view.cut_off,
         view.is_catching_up,

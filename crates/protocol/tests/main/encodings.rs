@@ -83,10 +83,11 @@ fn lease_messages_are_pinned() {
         released: heights(21),
         conditional: Some(ConditionalRelease { height: heights(31), holders }),
         ask: Some(4),
+        is_urgent: true,
         grant: None,
         disk_is_slow: true,
         votes_late: false,
         tags: vec![[8; 32]],
     };
-    pin(message, "5*16 11:8 10:8 21:8 20:8 1 31:8 30:8 1:4 2*32 3*16 1 4:8 0 1 0 1:4 8*32");
+    pin(message, "5*16 11:8 10:8 21:8 20:8 1 31:8 30:8 1:4 2*32 3*16 1 4:8 1 0 1 0 1:4 8*32");
 }

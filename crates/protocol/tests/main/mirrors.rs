@@ -102,7 +102,13 @@ fn an_outage_covers_asks_as_it_does_queries_and_keeps_its_doubts() {
     let [version] = versions();
     let (fact, denials) = (Fact::Records(Default::default()), Denials::Wait { then_refuse: true });
     let (until, doubts) = (1_015 * MS, Fences::of([&fact]));
-    let outage = Outage { until, doubts, denials, is_serial_sure: false, version: version.clone() };
+    let outage = Outage {
+        until,
+        doubts,
+        denials,
+        is_serial_sure: false,
+        ..Outage::lasting(version.clone())
+    };
     let own = View { outage: Some(outage), cut_off: true, ..leased(&version, 0) };
     let mut link = Link::new(&version);
     let view = link.ask(10).tell(&own).unwrap();

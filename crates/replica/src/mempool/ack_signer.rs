@@ -67,7 +67,7 @@ impl AckSigner {
     /// is served, so the server keeps its old one until that has the new one, or is out of date.
     pub async fn keep_key_current(&self, exposed: &Exposed, tls: &ServerKey) {
         tls.offer_later(self.later_keys(exposed.clone()));
-        let (stored, mut views) = (&self.stored, exposed.subscribe());
+        let (stored, mut views) = (&self.stored, exposed.subscribe_to_versions());
         let mut version = stored.after(0).await;
         loop {
             let roster = &version.state().affairs.roster;

@@ -3,6 +3,7 @@
 use super::Replica;
 use septet_follower::Head;
 use septet_ledger::{CannotVote, Delays, DiskState, Phase, Status};
+use septet_protocol::leases::URGENT_ASK_PERIOD;
 use std::time::Duration;
 
 impl Replica {
@@ -41,7 +42,13 @@ impl Replica {
         let bound_ms =
             |delays| septet_protocol::bound_ms(settings, delays, self.node.cluster.faults());
         let uniform = |ms: &u16| Delays::uniform(Duration::from_millis((*ms).into()) / 2);
+        let mut nearest = Vec::from_iter(round_trips_ms.values().copied());
+        nearest.sort_unstable();
+        let to_quorum = nearest.get(self.node.cluster.quorum() - 2);
+        let to_quorum =
+            to_quorum.map(|ms| Duration::from_millis((*ms).into()) + URGENT_ASK_PERIOD / 2);
         Status {
+            clock: self.node.clock_status(self.exposed(), to_quorum),
             settings: Some(*settings),
             keys: affairs.zone_keys().map(|keys| keys.report(&self.node.cluster.origin)),
             rollover: affairs.keys.as_ref().and_then(|keys| keys.signed_fraction()),

@@ -231,7 +231,10 @@ impl Watcher {
             let word = witness.hear(&question, &successors, answer, asked_at).lasting(
                 &self.node.cluster,
                 &self.sealed(),
-                self.policy,
+                Policy {
+                    may_be_paused: self.policy.may_be_paused || self.exposed.has_missed_a_pause(),
+                    ..self.policy
+                },
             );
             let (pause, now) = (word.pause(&self.node.timing), self.node.meter.now());
             let has_answered = !matches!(word, Word::Nothing);

@@ -294,6 +294,7 @@ async fn signed_fence(
 async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
     let (replica, exposed) = (&port.replica, port.replica.exposed());
     let (arrived, mut views) = ((replica.node.uptime)(), exposed.subscribe());
+    exposed.want(arrived);
     let covered = async {
         loop {
             match exposed.view() {

@@ -9,7 +9,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use septet_follower::meter::{Histogram, STAGES};
-use septet_ledger::{CannotVote, Cluster, Phase, ProblemKind, Site, Status};
+use septet_ledger::{CannotVote, ClockStatus, Cluster, Phase, ProblemKind, Site, Status};
 use septet_server::totals::Totals;
 use std::{fmt, sync::Arc};
 
@@ -95,6 +95,8 @@ impl Own {
         let lifetime_s = status.signature_lifetime_s;
         let can_vote =
             status.cannot_vote.is_none() && !status.has_withdrawn && !status.is_out_of_memory();
+        let clock =
+            |holds: fn(&ClockStatus) -> bool| status.clock.as_ref().map(holds).map(u64::from);
         let gauges = [
             ("site", "This site's number.", Some(status.id.into())),
             ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
@@ -103,6 +105,13 @@ impl Own {
             ("can_vote", "1 if it can vote for updates now.", Some(can_vote.into())),
             ("outage", "1 if it gives marked answers.", Some(status.is_in_outage.into())),
             ("denials_lack_soa", "1 if its denials do.", Some(status.denials_lack_soa.into())),
+            (
+                "asks_peers",
+                "1 if each answer waits for other sites.",
+                clock(ClockStatus::asks_peers),
+            ),
+            ("clock_failing", "1 if its outside clock is down.", clock(|it| it.is_failing)),
+            ("missed_pause", "1 if that has missed a pause.", clock(|it| it.has_missed_a_pause)),
             ("withdrawn", "1 if it has left for a rescue.", Some(status.has_withdrawn.into())),
             ("serial", "Of the version that it serves.", status.serial.map(u64::from)),
             ("height", "Of its newest stored version.", Some(status.height)),

@@ -5,6 +5,7 @@
 
 mod findings;
 mod mailbox;
+mod pauses;
 mod seal_age;
 
 pub use findings::Findings;
@@ -23,6 +24,7 @@ use crate::{
 };
 use commonware_macros::select;
 use mailbox::Mailbox;
+use pauses::Pauses;
 use seal_age::SealAge;
 use septet_follower::{
     Chain, Node,
@@ -173,8 +175,9 @@ impl Publisher {
     ) {
         let timing = Timing::new(&self.node.cluster.genesis.settings);
         let me = Peer { site: self.node.site, identity: self.node.identity };
-        let mut leases =
-            Leases::new(me, random(&mut ctx), self.node.cluster.quorum(), timing, on_disk);
+        let (run, faults) = (random(&mut ctx), self.node.cluster.faults());
+        let mut leases = Leases::new(me, run, self.node.cluster.quorum(), timing, on_disk);
+        let mut pauses = Pauses::new(self.exposed.clone(), self.may_be_paused, run, faults);
         match self.is_first_run {
             true => leases.on_first_run(),
             false => leases.on_restart((self.uptime)()),
@@ -203,6 +206,7 @@ impl Publisher {
                 self.mempool.hello(self.node.site, hello);
                 self.gossip.broadcast(&Gossip::Hello(hello));
             }
+            pauses.attend(publication, || Vec::from_iter(outbox.linked()), now);
             let messages = self.step(publication, now);
             let leases = publication.leases();
             self.send(messages, leases, &outbox, &mut told);
@@ -211,7 +215,10 @@ impl Publisher {
             }
 
             let wake_at = publication.next_step_at(now).map_or(renew_at, |at| at.min(renew_at));
+            let ask_at = pauses.ask_due_at();
+            let wake_at = ask_at.map_or(wake_at, |at| at.clamp(now, wake_at));
             select! {
+                _ = pauses.demanded(ask_at) => {},
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = self.chain.stored.after(stored_height) => {},
                 _ = self.outage.news() => {},
@@ -219,6 +226,7 @@ impl Publisher {
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
             for (peer, message) in mailbox.take() {
+                pauses.hear(peer, &message, (self.uptime)());
                 self.receive(publication, peer, message);
             }
         }

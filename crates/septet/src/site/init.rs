@@ -1,11 +1,9 @@
 //! `septet site init`: a site makes its own keys. Only its card ever leaves it.
 
-use crate::{
-    operator,
-    process::{note, say},
-};
+use crate::{operator, process::say};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Site, SiteCard};
+use septet_server::outside::Way;
 use septet_warden::{Config, Folder, SiteKey, files, witness::WitnessFile};
 use std::{
     fs,
@@ -43,9 +41,15 @@ pub struct Options {
     #[arg(long, value_name = "PORT", default_value_t = 5320)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65532))]
     peer_port: u16,
-    /// Nothing ever pauses this machine with its clocks, as a hypervisor can. Answers then need not wait for the other sites
-    #[arg(long)]
+    /// An NTP server on another machine nearby. A virtual machine needs one for fast answers, unless it can read its host's clock
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    timekeeper: Option<SocketAddr>,
+    /// Nothing ever pauses this machine with its clocks, as a hypervisor can. It then needs no outside clock
+    #[arg(long, conflicts_with = "timekeeper")]
     never_paused: bool,
+    /// The site.toml of the machine that this one replaces. All its settings are kept that do not describe that machine
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
     /// A folder for its witness, on a volume that the machine's snapshots leave out. Required beyond loopback
     #[arg(long, value_name = "DIR")]
     witness: Option<PathBuf>,
@@ -66,7 +70,9 @@ pub(super) fn run(options: Options) -> Result<()> {
         dns_port,
         http_port,
         peer_port,
+        timekeeper,
         never_paused,
+        settings,
         witness,
         no_witness,
         token,
@@ -78,12 +84,18 @@ pub(super) fn run(options: Options) -> Result<()> {
          a volume that snapshots leave out, or accept that risk with --no-witness. See docs/witness.md"
     );
     let administrator = operator::public_key(&administrator)?;
+    let old = settings.as_deref().map(Config::read).transpose()?;
+    if let Some(old) = old.as_ref().filter(|old| old.id != id) {
+        anyhow::bail!("those are the settings of site {}, and this is site {id}", old.id);
+    }
+    let timekeeper = timekeeper.or(old.as_ref().and_then(|it| it.timekeeper));
+    timekeeper.map_or(Ok(()), |it| Way::check_timekeeper(it, host.is_loopback()))?;
     let folder = claim(dir)?;
     let listen = listen.unwrap_or(host);
     septet_warden::check_durable(&folder, listen)?;
     if let Some(witness) = &witness {
         hand_over(witness, &folder)?;
-        WitnessFile::check_new(witness, &folder, listen, !never_paused)?;
+        WitnessFile::check_new(witness, &folder, listen, timekeeper.is_some() || !never_paused)?;
     }
     let _owner = files::AsOwner::of(folder.path())?;
     files::create_private_dir(&folder.warden_dir())?;
@@ -109,6 +121,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         peer_listen: listen,
         workers: None,
         export_to: Vec::new(),
+        timekeeper,
         never_paused: never_paused.then_some(true),
         allow_no_sandbox: None,
         serve_stale: false,
@@ -121,6 +134,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         dns: Default::default(),
         mirrors: None,
     };
+    let config = old.into_iter().fold(config, super::settings::carry_over);
     config.save(&folder)?;
     let card =
         SiteCard { id, host, dns_port, http_port, peer_port, site_key, administrator, member };
@@ -130,7 +144,7 @@ pub(super) fn run(options: Options) -> Result<()> {
         folder.card_file().display()
     ));
     say(format_args!("card {}", card_digest(&card)));
-    config.open_choice(&[card]).inspect(|choice| note(format_args!("note: {choice}")));
+    super::settings::tell_clock("the site", config.clock(&folder, &[card]));
     Ok(())
 }
 

@@ -6,6 +6,7 @@ mod init;
 mod join;
 mod refresh;
 mod replace;
+pub(crate) mod settings;
 mod token;
 
 pub(crate) use confirm::ConfirmDate;
@@ -164,6 +165,8 @@ fn check(folder: &Folder) -> Result<()> {
     for warning in septet_warden::check(folder)? {
         process::note(format_args!("warning: {warning}"));
     }
+    let septet_warden::Handout { config, genesis, .. } = septet_warden::Handout::load(folder)?;
+    settings::tell_clock("the site", config.clock(folder, &genesis.sites));
     say(format_args!("{} is valid, and the site can run", folder.config_file().display()));
     Ok(())
 }

@@ -88,6 +88,15 @@ fn discard_first_incarnation(folder: &Folder, card: &SiteCard) -> Result<()> {
 fn join(folder: &Folder, cluster: &Cluster) -> Result<()> {
     files::write_json(&folder.genesis_file(), &cluster.genesis)?;
     say(genesis::fingerprint(&cluster.genesis));
+    let config = septet_warden::Config::load(folder)?;
+    if config.dns == Default::default() && config.mirrors.is_none() {
+        crate::process::note(format_args!(
+            "note: {} has no mirrors, secondaries or other [dns] settings. If the old machine had \
+             any, copy them before the site runs",
+            folder.config_file().display()
+        ));
+    }
+    super::settings::tell_clock("the site", config.clock(folder, &cluster.genesis.sites));
     say(format_args!("next: septet site run --dir {}", files::quoted(folder.path())));
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! `septet status`: the whole cluster on one screen, and an exit status for a monitor.
 
 mod brake;
+mod clocks;
 mod dates;
 mod disks;
 pub mod distances;

@@ -78,6 +78,7 @@ impl Display for Summary {
         let mirrors = self.replicas.iter().flat_map(|it| it.downstream.lines(it.id, it.serial));
         let sections = [
             ("Mirrors and secondaries", &mirrors.collect()),
+            ("Paused machines", &super::clocks::lines(&self.replicas)),
             ("Recoveries", &recoveries),
             ("Problems", &problems.collect()),
             ("What to do next", &self.advice),

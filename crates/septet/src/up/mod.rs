@@ -86,9 +86,9 @@ pub struct Options {
     /// A site that is cut off serves what it has, marked, though it may be stale. Kept in site.toml
     #[arg(long)]
     serve_stale: bool,
-    /// What the lab writes into each site.toml. `None` leaves that setting as it is.
+    /// The `timekeeper` and the `never_paused` that the lab gives all sites and mirrors, in place of theirs.
     #[arg(skip)]
-    pub never_paused: Option<bool>,
+    pub clock: Option<(Option<std::net::SocketAddr>, Option<bool>)>,
     #[command(flatten)]
     confirm_date: ConfirmDate,
     /// The cluster's settings
@@ -195,6 +195,8 @@ fn configure(
         if lacks_witness {
             files::create_private_dir(&dir.path().join(dir::WITNESSES))?;
         }
+        let (timekeeper, never_paused) =
+            options.clock.unwrap_or((before.timekeeper, before.never_paused));
         let mut config = Config {
             witness: before.witness.or_else(|| Some(["..", dir::WITNESSES].iter().collect())),
             dns_listen: ports::dns_addresses(ports.dns),
@@ -202,7 +204,8 @@ fn configure(
             http_listen: (HOST, ports.http).into(),
             workers: options.workers.or(Some(share)),
             serve_stale: options.serve_stale || before.serve_stale,
-            never_paused: options.never_paused.or(before.never_paused),
+            timekeeper,
+            never_paused,
             ..before
         };
         mirrors::admit(mirrors, genesis, ports, config.workers, &mut config)?;

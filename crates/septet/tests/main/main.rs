@@ -20,6 +20,7 @@ mod panic;
 mod restore;
 mod rollback;
 mod secrets;
+mod settings;
 mod starvation;
 mod status;
 mod up;

@@ -60,7 +60,7 @@ impl Plan {
     /// Every wait here has a limit, but that of an AXFR for the next tick.
     async fn wait_for_turn(&mut self, exposed: &Exposed) -> Result<Due, Refusal> {
         let late_at = Instant::now() + IXFR_PATIENCE;
-        exposed.demand().inspect(|demand| demand.raise(uptime()));
+        exposed.want(uptime());
         let fresh = first_of(exposed, |view| view.whole_zone(&mut self.wait, uptime())).await?;
         if self.from.is_some_and(|theirs| theirs >= Serial(fresh.serial())) {
             return Ok(Due::Soa(fresh));

@@ -248,7 +248,11 @@ impl<'a> Connection<'a> {
     /// output is full. Returns the time.
     fn answer(&mut self, phase: Phase) -> Duration {
         let exposed = &self.service.exposed;
-        let (view, now) = (exposed.load(), uptime());
+        let now = uptime();
+        if first_message(&self.input).is_some_and(is_query) && !exposed.load().decides(now) {
+            exposed.want(now);
+        }
+        let view = exposed.load();
         if self.room.until_tick(now).is_zero() {
             self.room.review(&view, now);
         }
@@ -326,7 +330,9 @@ impl<'a> Connection<'a> {
     }
 
     fn hold(&mut self, incoming: Incoming, wait: Wait, view: &View, now: Duration) {
-        self.service.exposed.demand().inspect(|demand| demand.raise(now));
+        if wait.lacks_lease() && self.service.exposed.wanted() < now {
+            self.service.exposed.want(now);
+        }
         let seats = [&self.service.seats, &self.reserve];
         match seats
             .iter()
@@ -352,6 +358,10 @@ impl<'a> Connection<'a> {
         self.output.put_verdicts(replies, lender);
         replies.clear();
     }
+}
+
+fn is_query(message: &[u8]) -> bool {
+    message.get(2).is_some_and(|flags| flags & 0xf8 == 0)
 }
 
 /// Each message follows two bytes with its length (RFC 1035 §4.2.2).

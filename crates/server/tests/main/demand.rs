@@ -20,7 +20,7 @@ fn queries_demand_a_view_and_are_answered_under_no_earlier_one() {
         server.runtime.spawn(async move {
             let mut asked_at = Duration::from_nanos(1);
             loop {
-                exposed.demand().unwrap().reaches(asked_at).await;
+                exposed.demand().reaches(asked_at).await;
                 asked_at = uptime();
                 tokio::time::sleep(round_trip).await;
                 exposed.publish(View { lease_until: asked_at, fenced: 2, ..newer.clone() });

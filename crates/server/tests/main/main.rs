@@ -5,6 +5,7 @@ mod denials;
 mod fixture;
 mod forgeries;
 mod guarded;
+mod outside;
 mod public;
 mod rule;
 mod secondaries;

@@ -384,7 +384,7 @@ fn a_mirror_asks_its_replica_and_gives_a_secondary_all_that_was_fenced_by_then()
         let (tcp, lease_until) = (Tcp::to(fixture.address), uptime());
         fixture.exposed.publish(View { lease_until, ..old.clone() });
         tcp.send(&request);
-        wait_until("it asks", || fixture.exposed.demand().unwrap().latest() > lease_until);
+        wait_until("it asks", || fixture.exposed.demand().latest() > lease_until);
         fixture.exposed.publish(View { fenced: 2, ..old.clone() });
         std::thread::sleep(Duration::from_millis(50));
         fixture.exposed.publish(new.clone());

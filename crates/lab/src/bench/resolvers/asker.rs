@@ -280,7 +280,7 @@ impl Asker {
             return Some(News::Answer(Answer { replica, exchange, due_ns, rcode, sample }));
         }
         let may_wait = self.model.may_wait(&exchange);
-        self.tally(due_ns).note_latency(latency_ns, may_wait);
+        self.tally(due_ns).note_latency(latency_ns, may_wait, (&question, rcode));
         let Verdict::Wrong(problem) = self.model.judge_code(&exchange, rcode) else {
             return None;
         };

@@ -123,8 +123,9 @@ pub(super) fn hear(run: &Run, samples: &SyncSender<Answer>, news: News) {
             let Answer { replica, exchange, due_ns, rcode, .. } = answer;
             let (latency_ns, may_wait) =
                 (exchange.received_ns - due_ns, run.model.may_wait(&exchange));
-            run.tally((due_ns / SECOND_NS) as usize).note_latency(latency_ns, may_wait);
-            let verdict = run.model.judge_code(&exchange, Rcode::masked_from_int(rcode));
+            let (rcode, second) = (Rcode::masked_from_int(rcode), (due_ns / SECOND_NS) as usize);
+            run.tally(second).note_latency(latency_ns, may_wait, (&exchange.question, rcode));
+            let verdict = run.model.judge_code(&exchange, rcode);
             let handed_on = !answer.sample.is_empty()
                 && !matches!(verdict, Verdict::Wrong(_))
                 && samples.try_send(answer).is_ok();

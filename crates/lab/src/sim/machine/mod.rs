@@ -89,6 +89,8 @@ pub struct Condition {
     pub paused_until: Duration,
     /// The pauses in which its uptime stands still too.
     pub frozen: Vec<Range<Duration>>,
+    /// Until then the clock outside it gives no reading.
+    pub clock_down_until: Duration,
     /// How long a flush takes. If the range is empty, a flush never waits.
     pub flush: Range<Duration>,
     /// A planted bug: flushes of stored versions return before they are done.
@@ -145,6 +147,7 @@ impl Machine {
             confirmation: None,
             paused_until: Duration::ZERO,
             frozen: Vec::new(),
+            clock_down_until: Duration::ZERO,
             flush: USUAL_FLUSH,
             flushes_late: false,
             never_flushed: None,

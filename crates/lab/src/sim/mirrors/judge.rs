@@ -120,7 +120,7 @@ async fn ask(world: &World, site: Site, question: Question) -> Result<Option<boo
     };
     let reply = async {
         life.awake().await?;
-        mirror.exposed.demand()?.raise(life.machine.uptime());
+        mirror.exposed.want(life.machine.uptime());
         respond(&life, &question.query(), view, || slot.published.0.notified()).await
     };
     let Some(bytes) = reply.await else { return Ok(None) };

@@ -66,7 +66,7 @@ pub async fn be_hostile(world: &World) {
     loop {
         world.time.sleep(SECOND / 10).await;
         let (mirror, life) = slot.running();
-        mirror.exposed.demand().inspect(|it| it.raise(life.machine.uptime() + SECOND / 20));
+        mirror.exposed.demand().raise(life.machine.uptime() + SECOND / 20);
         world.time.sleep(SECOND / 10).await;
         world.network.stall(slot.site, slot.machine.site);
         world.time.sleep(dice.random_range(Duration::ZERO..2 * SECOND)).await;

@@ -89,6 +89,8 @@ pub struct Row {
     pub is_serial_in_doubt: bool,
     pub denials_lack_soa: bool,
     pub has_lease: bool,
+    /// How it rules out that its machine was paused.
+    pub clock: Option<septet_ledger::ClockStatus>,
     pub cannot_vote: Option<CannotVote>,
     /// The zone needs all of its `memory_mb`, so it votes for no update.
     pub is_out_of_memory: bool,
@@ -291,7 +293,8 @@ impl Summary {
         let findings = findings
             .chain(self.outage_findings(witnesses.threshold))
             .chain(of_upkeep)
-            .chain(of_sites);
+            .chain(of_sites)
+            .chain(super::clocks::findings(&self.replicas));
         findings.chain([self.last_resort(witnesses)]).flatten().collect()
     }
 
@@ -380,6 +383,7 @@ impl Row {
             is_serial_in_doubt: is_marked && own.is_some_and(|own| own.is_serial_in_doubt),
             denials_lack_soa: is_marked && own.is_some_and(|own| own.denials_lack_soa),
             has_lease: own.is_some_and(|own| own.has_lease),
+            clock: own.and_then(|own| own.clock),
             cannot_vote,
             is_out_of_memory,
             skew_s: own.and_then(|own| witnesses.dates.skew_s(own)),

@@ -1,0 +1,167 @@
+//! A *timekeeper*: a stock NTP server on another machine nearby.
+//!
+//! The thread that has read a batch sends the request itself. One more thread takes the replies, and
+//! sends the requests that had to wait, the repetitions and the heartbeats.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::ntp::{Client, PACKET_BYTES, Trouble};
+use super::{HEARTBEAT, Outcome, OutsideClock, Reading};
+use crate::bell::Bell;
+use crate::{Exposed, uptime};
+
+/// While queries come, the thread looks this often for a request that has been lost.
+const BUSY_CHECK: Duration = Duration::from_millis(2);
+
+pub struct Timekeeper {
+    address: SocketAddr,
+    socket: UdpSocket,
+    /// With when the thread will next look at it.
+    client: Mutex<(Client, Duration)>,
+    bell: Bell,
+}
+
+impl Timekeeper {
+    pub fn new(address: SocketAddr) -> io::Result<Self> {
+        let socket = socket_for(address)?;
+        socket.set_nonblocking(true)?;
+        // The network may not be up yet. Each heartbeat tries again.
+        let _ = socket.connect(address);
+        Ok(Self { address, socket, client: Mutex::default(), bell: Bell::new()? })
+    }
+
+    /// Gives `exposed` all readings. Never ends.
+    pub fn run(&self, exposed: &Exposed) {
+        let mut logged = None;
+        loop {
+            self.take_replies(|reading| exposed.note_reading(reading));
+            let (patience, trouble) = self.attend();
+            if !self.replies_soon(uptime()) {
+                exposed.do_without_reading();
+            }
+            if std::mem::replace(&mut logged, trouble) != trouble {
+                match trouble {
+                    Some(trouble) => tracing::warn!("answers are slow: {}", self.describe(trouble)),
+                    None => tracing::info!("the timekeeper replies again"),
+                }
+            }
+            self.sleep(patience);
+        }
+    }
+
+    /// Reads it for a moment as a busy site would. Gives the usual round trip, or what is wrong.
+    pub fn test(&self) -> Result<Duration, String> {
+        let (end, mut lengths) = (uptime() + 3 * HEARTBEAT, Vec::new());
+        while uptime() < end {
+            self.read(uptime());
+            self.sleep(BUSY_CHECK);
+            self.take_replies(|it| lengths.push(it.ended - it.began));
+            if let Some(trouble) = self.client().0.trouble {
+                return Err(self.describe(trouble));
+            }
+        }
+        lengths.sort_unstable();
+        lengths.get(lengths.len() / 2).copied().ok_or_else(|| self.describe(Trouble::Silent))
+    }
+
+    fn describe(&self, trouble: Trouble) -> String {
+        let what = match trouble {
+            Trouble::Silent => {
+                "does not reply: it must run, allow this machine, and pass the firewall"
+            }
+            Trouble::LimitsRate => "drops or refuses many requests: turn its rate limit off",
+            Trouble::Denies => "denies this machine: allow that in its settings",
+        };
+        format!("the timekeeper at {} {what}", self.address)
+    }
+
+    fn take_replies(&self, mut note: impl FnMut(Reading)) {
+        let mut reply = [0; PACKET_BYTES];
+        while let Ok(length) = self.socket.recv(&mut reply) {
+            let reading = self.client().0.receive(&reply[..length], uptime());
+            reading.into_iter().for_each(&mut note);
+        }
+    }
+
+    /// Sends what is due. Gives how long the thread may sleep.
+    fn attend(&self) -> (Duration, Option<Trouble>) {
+        let (mut state, now) = (self.client(), uptime());
+        let (client, wakes_at) = &mut *state;
+        let (request, trouble) = (client.request(now, nonce), client.trouble);
+        let longest = if client.is_busy(now) { BUSY_CHECK } else { HEARTBEAT };
+        let patience = client.due_at().saturating_sub(now).min(longest);
+        *wakes_at = now + patience;
+        drop(state);
+        if let Some(request) = request
+            && self.socket.send(&request).is_err()
+        {
+            let _ = self.socket.connect(self.address);
+        }
+        (patience, trouble)
+    }
+
+    fn sleep(&self, patience: Duration) {
+        let mut sources =
+            [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+        let _is_interrupted = poll(&mut sources, Timespec::try_from(patience).ok().as_ref());
+        if !sources[1].revents().is_empty() {
+            self.bell.silence();
+        }
+    }
+
+    fn client(&self) -> MutexGuard<'_, (Client, Duration)> {
+        self.client.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl OutsideClock for Timekeeper {
+    fn read(&self, arrived: Duration) -> Outcome {
+        let (mut state, now) = (self.client(), uptime());
+        let (client, wakes_at) = &mut *state;
+        client.want(arrived);
+        let (request, is_soon) = (client.request(now, nonce), client.replies_soon(now));
+        // A reply wakes the thread anyway, so the bell is for a request that has to wait.
+        let wakes_late = request.is_none() && client.due_at() < *wakes_at;
+        if wakes_late {
+            *wakes_at = now;
+        }
+        drop(state);
+        if let Some(request) = request {
+            let _counts_as_lost = self.socket.send(&request);
+        } else if wakes_late {
+            self.bell.ring();
+        }
+        if is_soon { Outcome::Soon } else { Outcome::Doubtful }
+    }
+
+    fn replies_soon(&self, now: Duration) -> bool {
+        self.client().0.replies_soon(now)
+    }
+}
+
+/// From the kernel, which can learn that the machine was restored with its memory.
+fn nonce() -> [u8; 8] {
+    let mut nonce = [0; 8];
+    let drawn = rustix::rand::getrandom(&mut nonce, rustix::rand::GetRandomFlags::empty());
+    drawn.expect("the kernel always has so few random bytes");
+    nonce
+}
+
+/// Whether `address` is one of this machine's own. Nothing is sent to it.
+pub fn is_own(address: SocketAddr) -> bool {
+    let source = socket_for(address).and_then(|it| it.connect(address).and(it.local_addr()));
+    let host = address.ip().to_canonical();
+    host.is_loopback() || source.is_ok_and(|it| it.ip().to_canonical() == host)
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<UdpSocket> {
+    match address {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }
+}
