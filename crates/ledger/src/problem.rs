@@ -69,6 +69,8 @@ pub enum ProblemKind {
     RaiseBarred,
     /// The site's witness lies on a volume where it cannot vouch for the disk, such as one in memory.
     WitnessUnfit,
+    /// Each flush of the site's disk, or of its witness, takes a tenth of a second or more.
+    SlowDisk,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -97,6 +99,7 @@ impl ProblemKind {
         Self::Rejoined,
         Self::RaiseBarred,
         Self::WitnessUnfit,
+        Self::SlowDisk,
         Self::Other,
     ];
 }

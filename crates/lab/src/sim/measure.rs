@@ -80,6 +80,9 @@ pub struct Trial {
     /// Make those flushes take only so much longer than usual
     #[arg(long, value_name = "MS", requires = "slow_disk")]
     pub flush_ms: Option<u64>,
+    /// Make the flushes of those sites' witnesses as slow
+    #[arg(long)]
+    pub slow_witnesses: bool,
     /// Each kill, pause, cut and slow disk ends after this long
     #[arg(long, value_name = "S", value_parser = seconds)]
     pub back_after: Option<Duration>,
@@ -172,6 +175,7 @@ impl Default for Trial {
             cut_off,
             slow_disk,
             flush_ms: None,
+            slow_witnesses: false,
             back_after: None,
             stall,
             loss,
@@ -500,7 +504,12 @@ async fn strike(world: &World, trial: &Trial) {
             world.network.link(other, site, |link| link.cut_until = end());
         }
     };
-    let set_flush = |site, flush| world.warden(site).machine.condition.lock().flush = flush;
+    let set_flush = |site, flush: Range<Duration>| {
+        if trial.slow_witnesses {
+            world.warden(site).witness.lock().flush = flush.clone();
+        }
+        world.warden(site).machine.condition.lock().flush = flush;
+    };
     let longer = |by| USUAL_FLUSH.start + by..USUAL_FLUSH.end + by;
     let slow_flush = trial.flush_ms.map(Duration::from_millis).map_or(SLOW_FLUSH, longer);
     let slow_disk = |site| set_flush(site, slow_flush.clone());

@@ -5,7 +5,7 @@ use super::{
     outside::{self, Outside},
     planted::Bug,
     tap::Tap,
-    witness::{WRITE_TIME, Witness},
+    witness::Witness,
 };
 use crate::clock::Clock;
 use anyhow::Result;
@@ -217,7 +217,8 @@ impl Process {
             let write = async {
                 loop {
                     let vote = waiting.wait(Option::take).await;
-                    life.machine.time.sleep(WRITE_TIME).await;
+                    let flush = witness.lock().flush.clone();
+                    life.machine.flush_for(flush).await;
                     if witness.write(life.machine.time.now()) {
                         replica.send_vote(vote);
                     }

@@ -1,11 +1,13 @@
 //! A site's witness: the warden's real [`Record`], with a file for which each vote waits.
 
+use super::machine::USUAL_FLUSH;
 use commonware_utils::sync::Mutex;
 use septet_warden::witness::Record;
-use std::{ops::DerefMut, sync::Arc, time::Duration};
-
-/// One read and one flush of the file.
-pub const WRITE_TIME: Duration = Duration::from_millis(1);
+use std::{
+    ops::{DerefMut, Range},
+    sync::Arc,
+    time::Duration,
+};
 
 /// Clones share it, as the threads of a real warden do.
 #[derive(Clone)]
@@ -16,6 +18,8 @@ pub struct State {
     pub record: Record,
     /// On a volume that no fault restores, if the site has one.
     pub file: Option<Record>,
+    /// How long a flush of that volume takes.
+    pub flush: Range<Duration>,
     /// That volume takes no write before then.
     pub hangs_until: Duration,
     /// From `site confirm-disk` until the next lease, or the warden's end.
@@ -26,7 +30,13 @@ impl Witness {
     pub fn new() -> Self {
         let (record, hangs_until, is_waived) = Default::default();
         let file = Some(Record::default());
-        Self(Arc::new(Mutex::new(State { record, file, hangs_until, is_waived })))
+        Self(Arc::new(Mutex::new(State {
+            record,
+            file,
+            flush: USUAL_FLUSH,
+            hangs_until,
+            is_waived,
+        })))
     }
 
     /// Whether the site has a file, and no record of incarnation `number`.

@@ -33,9 +33,9 @@ use crate::{
         links::RawChannel,
     },
     secrets::Keyring,
-    vote_gate::VoteGate,
+    vote_gate::{EpochKeeper, VoteGate},
     votes::{
-        Alarm, Finalizations, Reminder, Scheme, VoteSender,
+        Alarm, Channel, Finalizations, Outlet, Reminder, Scheme,
         journal::{Sections, VoteJournal},
         journal_of,
     },
@@ -123,7 +123,7 @@ impl<E: Runtime> Consensus<E> {
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if let Some(scheme) = self.scheme(&progress, &affairs)? {
                     let alarm = Alarm::default();
-                    let sections = self.open_journal(epoch, &alarm).await?;
+                    let sections = self.open_journal(epoch, &affairs, &alarm).await?;
                     let engine = self.engine((&progress, &affairs), scheme, sections, channels);
                     engines.insert(epoch, (engine, alarm));
                 } else {
@@ -180,19 +180,17 @@ impl<E: Runtime> Consensus<E> {
         }
     }
 
-    async fn open_journal(&self, epoch: u64, alarm: &Alarm) -> anyhow::Result<Sections<E>> {
-        let gate = self.gate.clone();
-        let on_flushed = move |view| gate.note_journaled((epoch, view));
+    async fn open_journal(
+        &self,
+        epoch: u64,
+        affairs: &Affairs,
+        alarm: &Alarm,
+    ) -> anyhow::Result<Sections<E>> {
+        let keeper = Arc::new(EpochKeeper { gate: self.gate.clone(), epoch });
         let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
-        let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, on_flushed);
+        let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, keeper);
         let mut journal = journal.await?;
-        let head = self.chain.head.clone();
-        journal.may_defer = Box::new(move || head.with(|head| head.affairs.open.is_none()));
-        let gate = self.gate.clone();
-        journal.before_sending = Box::new(move |place| {
-            let gate = gate.clone();
-            Box::pin(async move { gate.wait_for_witness(place).await })
-        });
+        journal.terms = affairs.terms();
         Ok(Sections::new(self.ctx.child("sections"), journal, alarm.clone()))
     }
 
@@ -225,7 +223,9 @@ impl<E: Runtime> Consensus<E> {
                 let began = self.blocks.get(&anchor).map(|it| (it.block.epoch, it.block.view));
                 let rejoined = self.gate.rejoined_in(epoch, began)?;
                 let scheme = Scheme::signer(&anchor, roster, *site, key);
-                Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined)))
+                Ok(scheme.map(|scheme| {
+                    scheme.rejoined_in(rejoined).notarizing_after(self.gate.witnessed_view(epoch))
+                }))
             }
             // The epoch has ended since the caller looked, and its key is erased.
             Err(_) if self.stored_epoch() > epoch => Ok(None),
@@ -262,9 +262,14 @@ impl<E: Runtime> Consensus<E> {
         let rejoined_view = scheme.rejoined_view().unwrap_or(0);
         let horizon =
             Arc::new(Horizon { scheme: scheme.clone(), timer: timer.clone(), rejoined_view });
-        let repairs = (repairs.0, horizon.repairs(repairs.1));
+        let sections = Arc::new(sections);
+        let outlet = Outlet::new(sections.clone(), &scheme);
+        let repairs = (outlet.sender(Channel::Repairs, repairs.0), horizon.repairs(repairs.1));
         let certificates = (
-            Bundled(certificates.0, self.bundle.clone(), Urgency::Soon),
+            outlet.sender(
+                Channel::Certificates,
+                Bundled(certificates.0, self.bundle.clone(), Urgency::Soon),
+            ),
             horizon.certificates(certificates.1),
         );
         let floor = self.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
@@ -275,16 +280,16 @@ impl<E: Runtime> Consensus<E> {
         let certificates =
             (certificates.0, Reminder { inner, finalizations, identity, epoch, view: 0 });
         let votes = (
-            VoteSender(Bundled(votes.0, self.bundle.clone(), Urgency::Now), sections.unsent()),
+            outlet.sender(Channel::Votes, Bundled(votes.0, self.bundle.clone(), Urgency::Now)),
             votes.1,
         );
         let config = Config {
             scheme: scheme.noting(sections.unsent()),
             elector: leaders,
             blocker: TolerantBlocker::new(self.blocker.clone(), self.node.clone()),
-            automaton: voter.clone(),
+            automaton: outlet.application(voter.clone()),
             relay: voter.clone(),
-            reporter: voter,
+            reporter: outlet.application(voter),
             track_historical_votes: false,
             strategy: Sequential,
             partition: journal_of(epoch),
@@ -305,10 +310,10 @@ impl<E: Runtime> Consensus<E> {
             // The application forwards, also blocks that are certified after their view.
             forward: ForwardPolicy::Disabled,
         };
-        let (sections, chain) = (Arc::new(sections), self.chain.clone());
+        let chain = self.chain.clone();
         let ctx = EngineRuntime::new(ctx.child("simplex"), timer, sections.clone());
         // As a child of the engine's context, this task ends with the engine.
-        ctx.child("overdue").spawn(|_| async move { sections.flush_overdue(&chain).await });
+        ctx.child("flushes").spawn(|_| async move { sections.run(&chain).await });
         Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }

@@ -5,15 +5,19 @@
 //! | When | It calls |
 //! |---|---|
 //! | before its first vote | [`VoteGate::opened`] |
-//! | before each epoch | [`VoteGate::rejoined_in`] |
+//! | before each epoch | [`VoteGate::rejoined_in`] and [`VoteGate::witnessed_view`] |
 //! | before each vote | [`VoteGate::accepts_date`] and [`VoteGate::wait_after_leap`] |
-//! | between a vote's flush and its sending | [`VoteGate::wait_for_witness`] |
+//! | before it sends a vote | [`VoteGate::wait_for_witness`] or [`VoteGate::wait_for_witness_beside`] |
 //!
 //! [`VoteGate::objection`] gives the reason for people. Two kinds of task close and open the gate:
 //! [`fitness`] finds out a disk that has gone back, and [`disk`] one that hangs or was emptied.
 
 pub mod disk;
 pub mod fitness;
+mod flush_times;
+mod keeper;
+
+pub use keeper::EpochKeeper;
 
 use crate::{dates::Dates, secrets::PeersMarks, votes::Finalizations};
 use commonware_utils::sync::Mutex;
@@ -55,6 +59,7 @@ pub struct VoteGate {
     pub witnessed: Arc<Witnessed>,
     /// The latest epoch and view of which this run has flushed anything to its vote journal.
     pub(crate) journaled_view: Watched<Round>,
+    flush_times: Mutex<flush_times::FlushTimes>,
     has_voted: Writer<bool>,
     has_rejoined: Writer<bool>,
     disk_fault: Writer<Option<CannotVote>>,
@@ -88,6 +93,7 @@ impl VoteGate {
             candidate: Default::default(),
             witnessed: Arc::new(Witnessed::new(is_new_incarnation)),
             journaled_view: Default::default(),
+            flush_times: Default::default(),
             has_voted: Default::default(),
             has_rejoined: Default::default(),
             disk_fault: Default::default(),

@@ -11,10 +11,13 @@ pub struct Alarm(Arc<Watched<Option<anyhow::Error>>>);
 
 impl Alarm {
     /// Returns only if `work` succeeds.
-    pub async fn guard(&self, work: impl Future<Output = anyhow::Result<()>>) {
-        if let Err(failure) = work.await {
-            self.0.update(|first| _ = first.get_or_insert(failure));
-            std::future::pending().await
+    pub async fn guard<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> T {
+        match work.await {
+            Ok(value) => value,
+            Err(failure) => {
+                self.0.update(|first| _ = first.get_or_insert(failure));
+                std::future::pending().await
+            }
         }
     }
 

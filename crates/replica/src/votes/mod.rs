@@ -4,6 +4,7 @@
 mod alarm;
 mod floor;
 pub mod journal;
+mod outlet;
 mod scheme;
 mod unsent;
 mod verified;
@@ -13,5 +14,5 @@ pub use floor::{Finalization, Finalizations, Reminder};
 #[cfg(test)]
 pub use journal::tests::store_vote_to_finalize;
 pub use journal::{StoredVotes, journal_of};
+pub use outlet::{Channel, Outlet};
 pub use scheme::Scheme;
-pub use unsent::{UnsentVote, VoteSender};

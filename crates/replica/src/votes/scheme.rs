@@ -8,7 +8,10 @@
 //! Rule: a vote is bound to the *anchor* of its epoch: the block that began it, or the genesis. A cluster
 //! that is rolled back uses the same epochs and voting keys again, but begins each with another block.
 
-use super::{UnsentVote, verified::Verified};
+use super::{
+    unsent::{Kind, Unsent},
+    verified::Verified,
+};
 use crate::net::directory::public_key;
 use commonware_consensus::{
     Viewable,
@@ -48,7 +51,9 @@ pub struct Scheme {
     signer: Option<(Participant, Arc<PrivateKey>)>,
     /// The view in which it has [rejoined](crate::vote_gate::fitness::rejoin) without its earlier votes.
     rejoined: Option<Standstill>,
-    unsent: UnsentVote,
+    /// It may have voted to notarize any view up to this one, in a run whose last flush did not end.
+    notarized_view: u64,
+    unsent: Option<Unsent>,
     verified: Arc<Verified>,
 }
 
@@ -61,8 +66,16 @@ impl Scheme {
         keys.sort();
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
         let identities = Generic::verifier(anchor, Set::from_iter_dedup(identities));
-        let (unsent, verified) = Default::default();
-        Self { identities, voting_keys, signer: None, rejoined: None, unsent, verified }
+        let (notarized_view, unsent, verified) = Default::default();
+        Self {
+            identities,
+            voting_keys,
+            signer: None,
+            rejoined: None,
+            notarized_view,
+            unsent,
+            verified,
+        }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
@@ -88,9 +101,14 @@ impl Scheme {
         self.rejoined.map(|it| it.round.1)
     }
 
-    /// Notes each signature in `unsent`, which the journal of its engine reads.
-    pub fn noting(self, unsent: UnsentVote) -> Self {
-        Self { unsent, ..self }
+    /// Votes to notarize only later views than `notarized_view`.
+    pub fn notarizing_after(self, notarized_view: u64) -> Self {
+        Self { notarized_view, ..self }
+    }
+
+    /// Notes each signature in `unsent`.
+    pub fn noting(self, unsent: Unsent) -> Self {
+        Self { unsent: Some(unsent), ..self }
     }
 
     /// Whether each signature is its participant's vote for `subject`.
@@ -181,15 +199,22 @@ impl certificate::Scheme for Scheme {
     }
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let allows = |rejoined: Standstill| match subject {
-            Subject::Nullify { round } => rejoined.may_nullify(round.view().get()),
-            _ => rejoined.may_vote_for_block(subject.view().get()),
+        let (view, kind) = match subject {
+            Subject::Notarize { .. } => (subject.view().get(), Kind::Notarize),
+            Subject::Finalize { .. } => (subject.view().get(), Kind::Finalize),
+            Subject::Nullify { .. } => (subject.view().get(), Kind::Nullify),
         };
-        if !self.rejoined.is_none_or(allows) {
+        let allows = |rejoined: Standstill| match kind {
+            Kind::Nullify => rejoined.may_nullify(view),
+            _ => rejoined.may_vote_for_block(view),
+        };
+        if !self.rejoined.is_none_or(allows)
+            || kind == Kind::Notarize && view <= self.notarized_view
+        {
             return None;
         }
         let ((signer, key), namespace) = (self.signer.as_ref()?, &self.identities.namespace);
-        self.unsent.note_signature();
+        self.unsent.iter().for_each(|unsent| unsent.note_signature((view, kind)));
         let signature =
             with_clean_stack(|| key.sign(subject.namespace(namespace), &subject.message()));
         Some(Attestation { signer: *signer, signature: signature.into() })

@@ -213,13 +213,15 @@ impl Machine {
     }
 
     async fn flush(&self) {
-        let length = {
-            let Condition { flush, dice, .. } = &mut *self.condition.lock();
-            if flush.is_empty() {
-                return;
-            }
-            dice.random_range(flush.clone())
-        };
-        self.time.sleep(length).await;
+        let flush = self.condition.lock().flush.clone();
+        self.flush_for(flush).await;
+    }
+
+    /// Waits for as long as a flush takes, on a volume where that lies in this `range`.
+    pub async fn flush_for(&self, range: Range<Duration>) {
+        if !range.is_empty() {
+            let length = self.condition.lock().dice.random_range(range);
+            self.time.sleep(length).await;
+        }
     }
 }

@@ -8,8 +8,8 @@
 //! - **Accusations.** Simplex has a peer cut off for one vote that may be honest, so a
 //!   [`TolerantBlocker`] stands between. This could go if it said why it accuses.
 //! - **Files.** Simplex makes one for each view, and is given the [`Sections`] of a single one.
-//! - **Flushes.** Simplex asks for one after each certificate, and the [`Sections`] defer those. This
-//!   could go if it flushed only for its votes.
+//! - **Flushes.** Simplex waits for one after each entry. The [`Sections`] return at once, and an
+//!   [`Outlet`](crate::votes::Outlet) holds the votes. This could go if it had group commit.
 
 mod blocker;
 

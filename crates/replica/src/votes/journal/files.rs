@@ -1,19 +1,24 @@
 //! The real files of a vote journal. One takes records, and is replaced about once a second.
 //!
 //! Making a file and removing one take three flushes together. So the next file is made a little
-//! ahead, and the last is removed afterwards, both while the votes go on.
+//! ahead, and the last is removed afterwards, both while the votes go on. On a slow disk the open
+//! file stays in use until both are done.
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Storage};
+use commonware_utils::sync::Mutex;
 use septet_follower::store::{Writer, unlink};
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 /// A file is replaced when it has grown by this much. A view takes about 2 kB.
 pub const FILE_BYTES: u64 = 256 << 10;
 /// It is also replaced at this age. A backup that is unpacked over the folder then does not
 /// overwrite the newest votes, and a folder that was deleted is soon noticed.
 const FILE_AGE: Duration = Duration::from_secs(1);
-/// The next file is made so long before that. One that has waited for twice as long is not used.
+/// The next file is made so long before that. It is not used after the disk was idle for twice as long.
 const AHEAD: Duration = Duration::from_millis(125);
 /// Only many unfinalized views make a file begin with more than this, which is too much to copy so often.
 const MAX_AGING_BYTES: u64 = 1 << 20;
@@ -26,16 +31,23 @@ pub struct Files<S: Storage> {
     numbers: Vec<u64>,
     /// Absent during a write, so that no record follows one that has failed.
     open: Option<OpenFile<S::Blob>>,
-    /// When the next file was asked for, and the task that makes it.
-    next: Option<(SystemTime, Task<Writer<S::Blob>>)>,
+    /// The task that makes the next file.
+    next: Option<Task<Writer<S::Blob>>>,
     removal: Option<Task<()>>,
+    chores: Arc<Mutex<Chores>>,
+}
+
+/// How many of those two tasks run, and when one of them or a flush last ended.
+struct Chores {
+    running: usize,
+    active_at: SystemTime,
 }
 
 type Task<T> = Handle<anyhow::Result<T>>;
 
 impl<S: Storage> Drop for Files<S> {
     fn drop(&mut self) {
-        self.next.iter().for_each(|(_, making)| making.abort());
+        self.next.iter().for_each(Handle::abort);
         self.removal.iter().for_each(Handle::abort);
     }
 }
@@ -58,12 +70,18 @@ impl<B> OpenFile<B> {
 impl<S: Storage + Clock + Spawner> Files<S> {
     /// Continues after the files with these `numbers`, in files that grow by about `file_bytes`.
     pub fn new(storage: S, folder: String, numbers: Vec<u64>, file_bytes: u64) -> Self {
-        Self { storage, folder, file_bytes, numbers, open: None, next: None, removal: None }
+        let chores = Arc::new(Mutex::new(Chores { running: 0, active_at: storage.current() }));
+        Self { storage, folder, file_bytes, numbers, open: None, next: None, removal: None, chores }
     }
 
     /// Whether the next record must [begin](Self::begin) a file.
     pub fn is_spent(&self) -> bool {
-        self.open.as_ref().is_none_or(|file| file.is_spent(0, self.storage.current()))
+        let is_ready = self.chores.lock().running == 0;
+        self.open.as_ref().is_none_or(|file| is_ready && file.is_spent(0, self.now()))
+    }
+
+    pub fn now(&self) -> SystemTime {
+        self.storage.current()
     }
 
     /// The number of the open file, and how many records it has.
@@ -78,9 +96,10 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         };
         file.writer.append([record]).await?;
         file.records += 1;
-        let now = self.storage.current();
+        let now = self.now();
+        self.chores.lock().active_at = now;
         if self.next.is_none() && file.is_spent(self.file_bytes / 8, now + AHEAD) {
-            self.next = Some((now, self.make()));
+            self.next = Some(self.make());
         }
         self.open = Some(file);
         Ok(())
@@ -89,9 +108,9 @@ impl<S: Storage + Clock + Spawner> Files<S> {
     /// Flushes `record` to a new file, and then starts to remove all others.
     pub async fn begin(&mut self, record: &Bytes) -> anyhow::Result<()> {
         self.open = None;
-        let (now, mut ready) = (self.storage.current(), None);
-        if let Some((asked_at, making)) = self.next.take() {
-            ready = Some(self.adopt(making).await?).filter(|_| now < asked_at + 2 * AHEAD);
+        let (is_fresh, mut ready) = (self.now() < self.chores.lock().active_at + 2 * AHEAD, None);
+        if let Some(making) = self.next.take() {
+            ready = Some(self.adopt(making).await?).filter(|_| is_fresh);
         }
         let mut writer = match ready {
             Some(writer) => writer,
@@ -102,7 +121,7 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         self.finish_removal().await?;
         let older = Vec::from_iter(self.numbers.extract_if(.., |number| *number != writer.number));
         let folder = self.folder.clone();
-        self.removal = Some(self.storage.child("remove").spawn(|storage| async move {
+        self.removal = Some(self.start("remove", |storage| async move {
             for number in older {
                 unlink(&storage, &folder, number).await?;
             }
@@ -124,8 +143,26 @@ impl<S: Storage + Clock + Spawner> Files<S> {
 
     fn make(&self) -> Task<Writer<S::Blob>> {
         let number = self.numbers.last().map_or(0, |last| last.saturating_add(1));
-        let (ctx, folder) = (self.storage.child("make"), self.folder.clone());
-        ctx.spawn(move |storage| async move { Writer::create(&storage, &folder, number).await })
+        let folder = self.folder.clone();
+        self.start(
+            "make",
+            move |storage| async move { Writer::create(&storage, &folder, number).await },
+        )
+    }
+
+    fn start<T: Send + 'static, Chore: Future<Output = anyhow::Result<T>> + Send>(
+        &self,
+        name: &'static str,
+        chore: impl FnOnce(S) -> Chore + Send + 'static,
+    ) -> Task<T> {
+        let chores = self.chores.clone();
+        chores.lock().running += 1;
+        self.storage.child(name).spawn(|storage| async move {
+            let outcome = chore(storage.child("disk")).await;
+            let mut chores = chores.lock();
+            (chores.running, chores.active_at) = (chores.running - 1, storage.current());
+            outcome
+        })
     }
 
     async fn adopt(&mut self, making: Task<Writer<S::Blob>>) -> anyhow::Result<Writer<S::Blob>> {

@@ -5,14 +5,15 @@
 //! descriptors. So its files are [`Section`]s in memory, and flushing one appends all of it to the
 //! real file as one record. A crash therefore never shows Simplex half a write.
 //!
-//! **Rule:** a vote is on disk before it is sent, with all that Simplex wrote before it. So is the first
-//! entry of any later view, since marks and witnesses go by the last view on disk.
+//! **Rule:** a vote is on disk before it is sent, with all that Simplex wrote before it.
 //!
 //! **Rule:** a vote is also with the site's witness before it is sent, even one of an earlier run.
 //!
-//! Simplex also asks for a flush after each certificate. That is deferred to the next vote's flush.
-//! A certificate commits this replica to nothing, so a crash that loses it is like one just before it came.
-//! That is not so for a handover's: a replica notes the new roster on disk, and must be able to prove it.
+//! Simplex asks for a flush after each entry. That returns at once, unless the entry is a vote to nullify.
+//! The [outlet](super::Outlet) holds each other vote until it is [saved](VoteJournal::save), and one record
+//! takes all that was written while the last was flushed. A certificate commits this replica to nothing,
+//! so it waits for the next vote's flush. That is not so for a handover's: a replica notes the new roster
+//! on disk, and must be able to prove it.
 //!
 //! **Rule:** each real file begins with a record of all sections, and the older files go once that
 //! is on disk. Each run begins a new file, so no record follows a torn one, and no vote is sent
@@ -26,7 +27,10 @@ pub(super) mod tests;
 pub use files::FILE_BYTES;
 pub use section::{Section, Sections};
 
-use super::{Alarm, Scheme, UnsentVote};
+use super::{
+    Alarm, Scheme,
+    unsent::{Kind, Unsent, VoteId},
+};
 use crate::Unfit;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::simplex::types::Artifact;
@@ -36,14 +40,22 @@ use commonware_runtime::{Clock, Spawner, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable;
 use commonware_utils::{NZU16, NZUsize, sync::Mutex};
 use files::Files;
-use futures::{FutureExt as _, Stream, StreamExt as _, future::BoxFuture};
+use futures::{
+    Stream, StreamExt as _,
+    future::{BoxFuture, ready},
+};
 use septet_follower::{
     runtime::{Runtime, Watched},
     store::{FROM_DISK, Flaw, Reader},
 };
-use septet_ledger::JournalPlace;
+use septet_ledger::{JournalPlace, Terms};
 use septet_protocol::encode;
-use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
+    sync::Arc,
+    time::Duration,
+};
 
 /// How long a certificate waits for a vote's flush. Even in an idle cluster one comes sooner.
 const MAX_DEFERRAL: Duration = Duration::from_millis(250);
@@ -141,7 +153,7 @@ impl StoredVotes {
             page_cache: page_cache(),
             write_buffer: BUFFER_BYTES,
         };
-        let journal = VoteJournal::new(ctx.child("files"), self, FILE_BYTES, |_| {});
+        let journal = VoteJournal::new(ctx.child("files"), self, FILE_BYTES, Arc::new(()));
         let sections = Sections::new(ctx, journal, Alarm::default());
         let journal = variable::Journal::init(sections, config).await?;
         let mut replay = journal.replay(0, 0, BUFFER_BYTES, FROM_DISK).await?;
@@ -159,46 +171,67 @@ fn damage_to(file: &str) -> anyhow::Error {
         .context(Unfit)
 }
 
+/// What a journal tells and asks the rest of its replica. `()` has no witness.
+pub trait Keeper: Send + Sync {
+    /// A flush has taken this `time`, and the journal now ends in `last_view`.
+    fn note_flush(&self, _last_view: u64, _time: Duration) {}
+
+    /// Whether a finalization's flush may be put off.
+    fn may_defer(&self) -> bool {
+        true
+    }
+
+    /// Returns when the witness knows that the journal has got to `place`.
+    fn witness(&self, _place: JournalPlace) -> BoxFuture<'_, ()> {
+        Box::pin(ready(()))
+    }
+
+    /// Returns when `flush` has, and the witness knows of a vote to notarize `view`. It is told at once.
+    fn witness_beside<'a>(
+        &'a self,
+        _view: u64,
+        flush: BoxFuture<'a, JournalPlace>,
+    ) -> BoxFuture<'a, ()> {
+        Box::pin(async { _ = flush.await })
+    }
+}
+
+impl Keeper for () {}
+
 /// The journal of one engine.
 pub struct VoteJournal<S: Storage> {
     contents: Mutex<Contents>,
     flushes: Watched<Flushes>,
     files: tokio::sync::Mutex<Files<S>>,
-    unsent: UnsentVote,
-    /// Is told of each view whose section has reached the disk.
-    on_flushed: Box<dyn Fn(u64) + Send + Sync>,
-    /// Says whether a certificate's flush may be put off.
-    pub may_defer: Box<dyn Fn() -> bool + Send + Sync>,
+    unsent: Unsent,
+    keeper: Arc<dyn Keeper>,
+    /// Of its epoch.
+    pub terms: Terms,
     /// Where the votes of earlier runs end.
     opened_at: JournalPlace,
-    /// Is awaited between a vote's flush and its sending.
-    pub before_sending: Box<dyn Fn(JournalPlace) -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 #[derive(Default)]
 struct Flushes {
-    /// The sections whose flush was deferred, as they were then.
-    deferred: Contents,
+    /// Each section as it was when Simplex last asked for its flush. It may be writing to one meanwhile.
+    whole: Contents,
+    /// The views of those that wait for a flush.
+    deferred: BTreeSet<u64>,
     begun: u64,
-    /// The latest view of which anything is on disk.
-    last_view: Option<u64>,
+    ended: u64,
+    /// The latest view of which this run has flushed anything, and where its last record is.
+    last_view: u64,
+    end: JournalPlace,
 }
 
 impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Continues after `stored`, in files that grow by about `file_bytes`. It has written nothing yet.
-    fn new(
-        storage: S,
-        stored: StoredVotes,
-        file_bytes: u64,
-        on_flushed: impl Fn(u64) + Send + Sync + 'static,
-    ) -> Self {
+    fn new(storage: S, stored: StoredVotes, file_bytes: u64, keeper: Arc<dyn Keeper>) -> Self {
         let StoredVotes { folder, contents, file_numbers, end: opened_at, .. } = stored;
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
-        let (contents, on_flushed) = (Mutex::new(contents), Box::new(on_flushed));
-        let (flushes, unsent) = Default::default();
-        let may_defer = Box::new(|| true);
-        let before_sending = Box::new(|_| std::future::ready(()).boxed());
-        Self { contents, flushes, files, unsent, on_flushed, may_defer, opened_at, before_sending }
+        let flushes = Watched::new(Flushes { whole: contents.clone(), ..Flushes::default() });
+        let (contents, unsent, terms) = (Mutex::new(contents), Unsent::default(), Terms::ROTATING);
+        Self { contents, flushes, files, unsent, keeper, terms, opened_at }
     }
 
     /// Opens the journal of `epoch` for voting. Fails with [`Unfit`] if it may have lost votes.
@@ -206,53 +239,92 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         storage: S,
         epoch: u64,
         file_bytes: u64,
-        on_flushed: impl Fn(u64) + Send + Sync + 'static,
+        keeper: Arc<dyn Keeper>,
     ) -> anyhow::Result<Self> {
         let stored = StoredVotes::read(&storage, epoch).await?;
         if let Some((name, Flaw::Damaged)) = &stored.flawed {
             return Err(damage_to(name));
         }
         let last_view = stored.last_view();
-        let journal = Self::new(storage, stored, file_bytes, on_flushed);
+        let journal = Self::new(storage, stored, file_bytes, keeper);
         if let Some(view) = last_view {
-            journal.flush(view).await?;
+            journal.defer(view);
+            journal.flush().await?;
             journal.files.lock().await.finish_removal().await?;
         }
         Ok(journal)
     }
 
     /// Simplex has ended a write to the section of `view`.
-    async fn flush_or_defer(&self, view: u64) -> anyhow::Result<()> {
-        if self.unsent.exists()
-            || self.flushes.with(|it| it.last_view) < Some(view)
-            || !(self.may_defer)()
-        {
-            let place = self.flush(view).await?;
-            if self.unsent.exists() {
-                (self.before_sending)(place).await;
-            }
-            return Ok(());
+    async fn end_write(&self, view: u64, alarm: &Alarm) {
+        self.defer(view);
+        for vote in self.unsent.votes(|(_, kind)| kind == Kind::Nullify) {
+            self.save(vote, alarm).await;
         }
-        let section = self.section(view);
-        self.flushes.update(|it| it.deferred.extend(section));
-        Ok(())
+        self.unsent.until_few_wait().await;
     }
 
-    /// When this returns, the section of `view` is on disk, and so are all deferred ones.
-    async fn flush(&self, view: u64) -> anyhow::Result<JournalPlace> {
-        let mut files = self.files.lock().await;
-        let mut sections = self.take_deferred();
-        if files.is_spent() {
-            let all = self.contents.lock().clone();
-            files.begin(&self.record(all)).await?;
+    fn defer(&self, view: u64) {
+        let Some(section) = self.contents.lock().get(&view).cloned() else { return };
+        self.unsent.note_write(view);
+        self.flushes.update(|it| {
+            it.whole.insert(view, section);
+            it.deferred.insert(view);
+        });
+    }
+
+    /// Simplex removes its oldest views first, and the next record says how far it has got.
+    fn remove(&self, view: u64) {
+        self.contents.lock().remove(&view);
+        self.flushes.with(|it| it.whole.remove(&view));
+    }
+
+    /// Returns when `vote`, which Simplex has written, is on disk and with the witness.
+    ///
+    /// **Rule:** the witness hears of a vote only after its flush, so that a power cut does not look like a
+    /// restore. The exception is a vote to notarize that is the first entry of a new view, within the window of
+    /// one on disk. A replica that lacks only those [can do without them](septet_ledger::Watermark::round).
+    async fn save(&self, vote @ (view, kind): VoteId, alarm: &Alarm) {
+        let flush = alarm.guard(self.flush());
+        let reach = self.terms.reach(self.flushes.with(|it| it.last_view));
+        if kind == Kind::Notarize && view <= reach && self.unsent.is_foremost(vote) {
+            self.keeper.witness_beside(view, Box::pin(flush)).await;
         } else {
-            sections.extend(self.section(view));
-            files.append(&self.record(sections)).await?;
+            self.keeper.witness(flush.await).await;
         }
-        self.flushes.with(|it| it.last_view = it.last_view.max(Some(view)));
-        (self.on_flushed)(view);
+    }
+
+    /// When this returns, all that was deferred at the call is on disk, at that place or before.
+    async fn flush(&self) -> anyhow::Result<JournalPlace> {
+        let needed = self.flushes.with(|it| it.begun + u64::from(!it.deferred.is_empty()));
+        // The lock is fair, so the calls that a flush has served return before the next begins.
+        let mut files = self.files.lock().await;
+        if let Some(end) = self.flushes.with(|it| (it.ended >= needed).then_some(it.end)) {
+            return Ok(end);
+        }
+        let (is_spent, began) = (files.is_spent(), files.now());
+        let (record, view, number) = self.flushes.update(|it| {
+            it.begun += 1;
+            let deferred = std::mem::take(&mut it.deferred);
+            let wanted = it.whole.iter().filter(|(view, _)| is_spent || deferred.contains(view));
+            let sections = Contents::from_iter(wanted.map(|(view, bytes)| (*view, bytes.clone())));
+            let mut views = it.whole.keys().copied();
+            let oldest_view = views.next().unwrap_or(0);
+            let last_view = views.next_back().unwrap_or(oldest_view);
+            (encode(&Record { oldest_view, sections }), last_view, it.begun)
+        });
+        match is_spent {
+            true => files.begin(&record).await?,
+            false => files.append(&record).await?,
+        }
         let (file, records) = files.end();
-        Ok(JournalPlace { file, records, ..self.opened_at })
+        let end = JournalPlace { file, records, ..self.opened_at };
+        let last_view = self.flushes.with(|it| {
+            (it.ended, it.end, it.last_view) = (number, end, view.max(it.last_view));
+            it.last_view
+        });
+        self.keeper.note_flush(last_view, files.now().duration_since(began).unwrap_or_default());
+        Ok(end)
     }
 
     /// Flushes the deferred sections that no vote follows in time. Ends only if the disk fails.
@@ -272,27 +344,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
                 _ = after_seal => {},
                 _ = clock.sleep(MAX_DEFERRAL) => {},
             }
-            let mut files = self.files.lock().await;
-            let sections = self.take_deferred();
-            if !sections.is_empty() {
-                files.append(&self.record(sections)).await?;
-            }
+            self.flush().await?;
         }
-    }
-
-    fn take_deferred(&self) -> Contents {
-        self.flushes.update(|flushes| {
-            flushes.begun += 1;
-            std::mem::take(&mut flushes.deferred)
-        })
-    }
-
-    fn section(&self, view: u64) -> Option<(u64, Vec<u8>)> {
-        Some((view, self.contents.lock().get(&view)?.clone()))
-    }
-
-    fn record(&self, sections: Contents) -> bytes::Bytes {
-        let oldest_view = self.contents.lock().keys().next().copied().unwrap_or(0);
-        encode(&Record { oldest_view, sections })
     }
 }

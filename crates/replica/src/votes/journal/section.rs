@@ -1,7 +1,10 @@
 //! Shows a [`VoteJournal`] to Simplex as the folder of files that it expects.
 
 use super::VoteJournal;
-use crate::votes::{Alarm, UnsentVote};
+use crate::votes::{
+    Alarm,
+    unsent::{Unsent, VoteId},
+};
 use bytes::Buf;
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Spawner,
@@ -30,16 +33,32 @@ impl<S: Storage + Clock + Spawner> Sections<S> {
         Self { inner, journal: Arc::new(journal), alarm }
     }
 
-    /// For the engine's [`Scheme`](crate::votes::Scheme) and its channel for votes.
-    pub fn unsent(&self) -> UnsentVote {
+    /// For the engine's [`Scheme`](crate::votes::Scheme) and its [`Outlet`](crate::votes::Outlet).
+    pub fn unsent(&self) -> Unsent {
         self.journal.unsent.clone()
     }
 
-    /// Flushes the certificates that no vote follows in time. It is to run for as long as the engine.
-    pub async fn flush_overdue(&self, chain: &Chain) {
+    /// See [`VoteJournal::save`].
+    pub async fn save(&self, vote: VoteId) {
+        self.journal.save(vote, &self.alarm).await;
+    }
+
+    /// Returns when all that Simplex has written is on disk.
+    pub async fn flush(&self) {
+        self.alarm.guard(self.journal.flush()).await;
+    }
+
+    /// See [`Keeper::may_defer`](super::Keeper::may_defer).
+    pub fn may_defer(&self) -> bool {
+        self.journal.keeper.may_defer()
+    }
+
+    /// Saves the votes, and the certificates that no vote follows in time. It is to run for as long as the engine.
+    pub async fn run(&self, chain: &Chain) {
         let next = |height| chain.sealed.after(height).map(|it| Some(((), it.height())));
         let seals = futures::stream::unfold(chain.sealed.height(), next).boxed();
-        self.alarm.guard(self.journal.flush_overdue(&self.inner, seals)).await;
+        let overdue = self.alarm.guard(self.journal.flush_overdue(&self.inner, seals));
+        futures::join!(overdue, self.journal.unsent.run());
     }
 }
 
@@ -58,17 +77,16 @@ impl<S: Storage + Clock + Spawner> Storage for Sections<S> {
         Ok((section, size as u64, *versions.end()))
     }
 
-    /// Simplex removes its oldest views first, and the next record says how far it has got.
     async fn remove(&self, _: &str, name: Option<&[u8]>) -> Result<(), Error> {
         let name = name.expect("Simplex never removes its whole journal");
-        self.journal.contents.lock().remove(&view_of(name));
+        self.journal.remove(view_of(name));
         Ok(())
     }
 
     /// Simplex begins with this. It may send the votes that it then finds, without another flush.
     async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
         if self.journal.opened_at.records > 0 {
-            (self.journal.before_sending)(self.journal.opened_at).await;
+            self.journal.keeper.witness(self.journal.opened_at).await;
         }
         Ok(self.journal.contents.lock().keys().map(|view| view.to_be_bytes().into()).collect())
     }
@@ -134,10 +152,9 @@ impl<S: Storage + Clock + Spawner> Blob for Section<S> {
         Ok(())
     }
 
-    /// Simplex waits for one flush before it asks for the next.
     async fn sync(&self) -> Result<(), Error> {
         if self.is_dirty.swap(false, Relaxed) {
-            self.alarm.guard(self.journal.flush_or_defer(self.view)).await;
+            self.journal.end_write(self.view, &self.alarm).await;
         }
         Ok(())
     }

@@ -16,14 +16,50 @@ const FOLDER: &str = "votes-0";
 const MOMENT: Duration = Duration::from_millis(5);
 
 async fn start(disk: &Disk) -> anyhow::Result<Sections<Disk>> {
-    let journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await?;
+    let journal = VoteJournal::open(disk.child("votes"), 0, 1_000, Arc::new(())).await?;
     Ok(Sections::new(disk.child("sections"), journal, Alarm::default()))
 }
 
 async fn vote(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
-    sections.unsent().note_signature();
-    write(sections, view, options).await;
-    sections.unsent().note_sending();
+    cast(sections, (view, Kind::Finalize), options).await;
+}
+
+async fn cast(sections: &Sections<Disk>, vote: VoteId, options: WriteOptions) {
+    sections.unsent().note_signature(vote);
+    write(sections, vote.0, options).await;
+    sections.save(vote).await;
+    sections.unsent().note_sending(vote);
+}
+
+/// A witness that notes what it is told, and when. It never answers if it `hangs`.
+#[derive(Default)]
+struct Listener {
+    hangs: bool,
+    places: Mutex<Vec<JournalPlace>>,
+    views_before_their_flush: Mutex<Vec<u64>>,
+}
+
+impl Keeper for Listener {
+    fn witness(&self, place: JournalPlace) -> BoxFuture<'_, ()> {
+        self.places.lock().push(place);
+        if self.hangs { Box::pin(std::future::pending()) } else { Box::pin(ready(())) }
+    }
+
+    fn witness_beside<'a>(
+        &'a self,
+        view: u64,
+        flush: BoxFuture<'a, JournalPlace>,
+    ) -> BoxFuture<'a, ()> {
+        self.views_before_their_flush.lock().push(view);
+        Box::pin(async { _ = flush.await })
+    }
+}
+
+async fn start_beside(disk: &Disk, witness: &Arc<Listener>, terms: Terms) -> Sections<Disk> {
+    let mut journal =
+        VoteJournal::open(disk.child("votes"), 0, 1_000, witness.clone()).await.unwrap();
+    journal.terms = terms;
+    Sections::new(disk.child("sections"), journal, Alarm::default())
 }
 
 async fn write(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
@@ -36,8 +72,10 @@ pub async fn store_vote_to_finalize(disk: &Disk, roster: &Roster, held: &Held) {
     let round = Round::new(Epoch::new(held.block.epoch), View::new(held.block.view));
     let scheme = Scheme::signer(&[0; 32], roster, 7, PrivateKey::from_seed(1).into()).unwrap();
     let vote = Finalize::sign(&scheme, Proposal::new(round, View::zero(), Digest(held.digest)));
-    let journal = VoteJournal::open(disk.child("votes"), held.block.epoch, FILE_BYTES, |_| {});
+    let journal =
+        VoteJournal::open(disk.child("votes"), held.block.epoch, FILE_BYTES, Arc::new(()));
     let sections = Sections::new(disk.child("sections"), journal.await.unwrap(), Alarm::default());
+    let same = sections.child("same");
     let config = variable::Config {
         partition: journal_of(held.block.epoch),
         compression: None,
@@ -49,6 +87,7 @@ pub async fn store_vote_to_finalize(disk: &Disk, roster: &Roster, held: &Held) {
     let vote = Artifact::<Scheme, Digest>::Finalize(vote.unwrap());
     let (journal, ..) = journal.append(held.block.view, &vote).await.unwrap();
     journal.sync(held.block.view).await.unwrap();
+    same.flush().await;
 }
 
 async fn views(sections: &Sections<Disk>) -> Vec<u64> {
@@ -127,11 +166,10 @@ async fn entries_after_crash(sections: Sections<Disk>, disk: &Disk) -> Vec<usize
 }
 
 #[test]
-fn a_certificate_reaches_the_disk_with_the_next_vote_or_view_or_after_a_while() {
+fn a_certificate_reaches_the_disk_with_the_next_vote_or_after_a_while() {
     for (then, expected) in [
         ("nothing", &[1, 1][..]),
         ("a vote", &[2, 2]),
-        ("a later view", &[2, 1, 1]),
         ("a seal", &[2, 1]),
         ("a standstill", &[2, 1]),
     ] {
@@ -149,7 +187,6 @@ fn a_certificate_reaches_the_disk_with_the_next_vote_or_view_or_after_a_while() 
             };
             match then {
                 "a vote" => vote(&sections, 2, WriteOptions::SYNC).await,
-                "a later view" => write(&sections, 3, WriteOptions::SYNC).await,
                 "a seal" => pass(20, true).await,
                 "a standstill" => pass(260, false).await,
                 _ => pass(200, false).await,
@@ -178,18 +215,52 @@ fn the_next_file_is_made_ahead_and_is_not_used_after_a_standstill() {
 }
 
 #[test]
-fn only_a_vote_waits_after_its_flush() {
+fn a_vote_waits_after_its_flush_and_the_engine_only_for_one_to_nullify() {
     deterministic::Runner::default().start(|disk| async move {
-        let mut journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
-        journal.before_sending = Box::new(|_| Box::pin(std::future::pending()));
-        let sections = Sections::new(disk.child("sections"), journal, Alarm::default());
+        let witness = Arc::new(Listener { hangs: true, ..Listener::default() });
+        let sections = start_beside(&disk, &witness, Terms::ROTATING).await;
+        sections.unsent().note_signature((1, Kind::Notarize));
         write(&sections, 1, WriteOptions::SYNC).await;
         select! {
             _ = vote(&sections, 2, WriteOptions::SYNC) => panic!("the vote was sent"),
             _ = disk.sleep(MAX_DEFERRAL) => {},
         }
-        drop(sections);
-        assert_eq!(StoredVotes::read(&disk, 0).await.unwrap().last_view(), Some(2));
+        sections.unsent().note_signature((3, Kind::Nullify));
+        select! {
+            _ = write(&sections, 3, WriteOptions::SYNC) => panic!("the engine has gone on"),
+            _ = disk.sleep(MAX_DEFERRAL) => {},
+        }
+        assert_eq!(entries_after_crash(sections, &disk).await, [1, 1, 1]);
+    });
+}
+
+#[test]
+fn votes_that_wait_together_share_a_record_that_has_no_half_written_entry() {
+    deterministic::Runner::default().start(|disk| async move {
+        let witness = Arc::<Listener>::default();
+        let sections = start_beside(&disk, &witness, Terms::ROTATING).await;
+        for view in 1..=5 {
+            write(&sections, view, WriteOptions::SYNC).await;
+        }
+        write(&sections, 5, WriteOptions::default()).await;
+        futures::future::join_all((1..=5).map(|view| sections.save((view, Kind::Finalize)))).await;
+        assert_eq!(Vec::from_iter(witness.places.lock().iter().map(|it| it.records)), [1; 5]);
+        assert_eq!(entries_after_crash(sections, &disk).await, [1; 5]);
+    });
+}
+
+#[test]
+fn the_witness_hears_before_the_flush_only_of_a_foremost_vote_to_notarize_within_the_window() {
+    deterministic::Runner::default().start(|disk| async move {
+        let (witness, terms) = (Arc::<Listener>::default(), Terms { length: 20, window: 4 });
+        let sections = start_beside(&disk, &witness, terms).await;
+        for view in [1, 2, 6, 5, 11, 20, 21, 22] {
+            cast(&sections, (view, Kind::Notarize), WriteOptions::SYNC).await;
+        }
+        write(&sections, 23, WriteOptions::SYNC).await;
+        cast(&sections, (23, Kind::Notarize), WriteOptions::SYNC).await;
+        cast(&sections, (24, Kind::Finalize), WriteOptions::SYNC).await;
+        assert_eq!(*witness.views_before_their_flush.lock(), [2, 6, 22]);
     });
 }
 
@@ -199,17 +270,8 @@ fn each_vote_waits_with_a_place_that_no_earlier_disk_reaches_and_again_after_a_r
     const VIEWS: [u64; 10] = [9, 9, 8, 9, 9, 9, 9, 9, 9, 9];
     let end_after = |votes: usize| {
         deterministic::Runner::default().start(|disk| async move {
-            let (sender, places) = std::sync::mpsc::channel();
-            let start = async || {
-                let mut journal =
-                    VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
-                let sender = sender.clone();
-                journal.before_sending = Box::new(move |place| {
-                    sender.send(place).unwrap();
-                    Box::pin(async {})
-                });
-                Sections::new(disk.child("sections"), journal, Alarm::default())
-            };
+            let witness = Arc::<Listener>::default();
+            let start = || start_beside(&disk, &witness, Terms::ROTATING);
             let sections = start().await;
             for view in &VIEWS[..votes] {
                 vote(&sections, *view, WriteOptions::SYNC).await;
@@ -217,25 +279,11 @@ fn each_vote_waits_with_a_place_that_no_earlier_disk_reaches_and_again_after_a_r
             disk.sleep(MOMENT).await;
             drop(sections);
             let end = StoredVotes::read(&disk, 0).await.unwrap().end();
-            assert_eq!(places.try_iter().nth(votes - 1), Some(end));
             views(&start().await).await;
-            assert_eq!(places.try_recv(), Ok(end));
+            assert_eq!(witness.places.lock()[votes - 1..], [end, end]);
             end
         })
     };
     let ends = Vec::from_iter((1..=VIEWS.len()).map(end_after));
     assert!(ends.is_sorted_by(|a, b| a < b) && ends[9].file > 0, "{ends:?}");
-}
-
-#[test]
-fn a_certificate_that_may_end_a_resharing_is_flushed_at_once() {
-    deterministic::Runner::default().start(|disk| async move {
-        let mut journal = VoteJournal::open(disk.child("votes"), 0, 1_000, |_| {}).await.unwrap();
-        journal.may_defer = Box::new(|| false);
-        let sections = Sections::new(disk.child("sections"), journal, Alarm::default());
-        vote(&sections, 1, WriteOptions::SYNC).await;
-        write(&sections, 1, WriteOptions::SYNC).await;
-        drop(sections);
-        assert_eq!(StoredVotes::read(&disk, 0).await.unwrap().contents[&1].len(), 100);
-    });
 }

@@ -177,6 +177,10 @@ fn advice_on(kind: ProblemKind) -> &'static str {
         ProblemKind::RaiseBarred => {
             "cannot raise the level: delete one name of each pair that it lists (docs/upgrading.md)"
         }
+        ProblemKind::SlowDisk => {
+            "flushes slowly, and three such sites delay every update: find what else uses its disk or \
+             its witness's volume, or move it to a faster one"
+        }
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

@@ -1,0 +1,245 @@
+//! Group commit: an engine goes on while its votes are flushed, and many of them share one flush.
+//!
+//! Simplex sends a vote when the [journal](super::journal) has returned, which is now before the flush.
+//! It also counts that vote at once. So all that it gives out passes an [`Outlet`].
+//!
+//! **Rule:** nothing that rests on a vote leaves the engine before that vote is on disk and with the
+//! witness. That is the vote itself, a certificate of its view and kind, a report of either, the call
+//! to certify its block, and any answer to a request for repairs. A crash before then is like one
+//! before the vote was signed.
+//!
+//! For a vote to nullify the engine itself waits. Those are rare, and it must not enter the next term
+//! before the pacemaker is told.
+
+use super::{
+    Scheme,
+    journal::Sections,
+    unsent::{Kind, Unsent, VoteId},
+};
+use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::{Decode as _, DecodeExt as _};
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Reporter, Viewable as _,
+    simplex::types::{Activity, Attributable as _, Certificate, Vote},
+    types::Round,
+};
+use commonware_cryptography::{
+    certificate::{Scheme as _, Verifier as _},
+    sha256::Digest,
+};
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _};
+use commonware_runtime::{Clock, IoBuf, IoBufs, Spawner, Storage};
+use commonware_utils::Participant;
+use std::{sync::Arc, time::SystemTime};
+use tokio::sync::oneshot;
+
+/// Holds back what one engine gives out.
+pub struct Outlet<S: Storage> {
+    sections: Arc<Sections<S>>,
+    unsent: Unsent,
+    me: Option<Participant>,
+}
+
+/// One of an engine's three channels to its peers.
+#[derive(Clone, Copy)]
+pub enum Channel {
+    Votes,
+    Certificates,
+    Repairs,
+}
+
+impl<S: Storage + Clock + Spawner> Outlet<S> {
+    /// For the engine that writes to `sections`, and signs with `scheme`.
+    pub fn new(sections: Arc<Sections<S>>, scheme: &Scheme) -> Arc<Self> {
+        let me = scheme.me().and_then(|it| it.signer());
+        Arc::new(Self { unsent: sections.unsent(), sections, me })
+    }
+
+    /// What the engine is to be given in place of the sender `inner`.
+    pub fn sender<T>(self: &Arc<Self>, channel: Channel, inner: T) -> Outgoing<S, T> {
+        Outgoing { outlet: self.clone(), channel, inner }
+    }
+
+    /// The same for the application.
+    pub fn application<A>(self: &Arc<Self>, inner: A) -> Application<S, A> {
+        Application { outlet: self.clone(), inner }
+    }
+
+    fn send(&self, channel: Channel, message: IoBuf, send: impl FnOnce() + Send + 'static) {
+        const OWN: &str = "the engine's own message is well formed";
+        match channel {
+            Channel::Votes => {
+                let vote = match Vote::<Scheme, Digest>::decode(message).expect(OWN) {
+                    Vote::Notarize(it) => (it.view().get(), Kind::Notarize),
+                    Vote::Finalize(it) => (it.view().get(), Kind::Finalize),
+                    Vote::Nullify(it) => (it.view().get(), Kind::Nullify),
+                };
+                self.send_vote(vote, send);
+            }
+            Channel::Certificates => {
+                let limits = Scheme::certificate_codec_config_unbounded();
+                let id =
+                    match Certificate::<Scheme, Digest>::decode_cfg(message, &limits).expect(OWN) {
+                        Certificate::Notarization(it) => (it.view().get(), Kind::Notarize),
+                        Certificate::Finalization(it) => (it.view().get(), Kind::Finalize),
+                        Certificate::Nullification(it) => (it.view().get(), Kind::Nullify),
+                    };
+                self.after(|vote| vote == id, send);
+            }
+            Channel::Repairs => self.after(|_| true, send),
+        }
+    }
+
+    fn send_vote(&self, vote: VoteId, send: impl FnOnce() + Send + 'static) {
+        let (sections, unsent) = (self.sections.clone(), self.unsent.clone());
+        if vote.1 == Kind::Nullify {
+            send();
+            return unsent.note_sending(vote);
+        }
+        self.unsent.start(async move {
+            sections.save(vote).await;
+            send();
+            unsent.note_sending(vote);
+        });
+    }
+
+    /// Does `action` once the votes have left that are signed by now and `matter`.
+    fn after(&self, matter: impl Fn(VoteId) -> bool, action: impl FnOnce() + Send + 'static) {
+        let (votes, unsent) = (self.unsent.votes(matter), self.unsent.clone());
+        if votes.is_empty() {
+            return action();
+        }
+        self.unsent.start(async move {
+            unsent.until_sent(&votes).await;
+            action();
+        });
+    }
+}
+
+/// A channel behind an [`Outlet`].
+pub struct Outgoing<S: Storage, T> {
+    outlet: Arc<Outlet<S>>,
+    channel: Channel,
+    inner: T,
+}
+
+impl<S: Storage, T: Clone> Clone for Outgoing<S, T> {
+    fn clone(&self) -> Self {
+        Self { outlet: self.outlet.clone(), channel: self.channel, inner: self.inner.clone() }
+    }
+}
+
+impl<S: Storage + Clock + Spawner, T: LimitedSender> LimitedSender for Outgoing<S, T> {
+    type PublicKey = T::PublicKey;
+    type Checked<'a> = Addressed<'a, S, T>;
+
+    fn check(&mut self, to: Recipients<T::PublicKey>) -> Result<Addressed<'_, S, T>, SystemTime> {
+        Ok(Addressed(self, to))
+    }
+}
+
+pub struct Addressed<'a, S: Storage, T: LimitedSender>(
+    &'a mut Outgoing<S, T>,
+    Recipients<T::PublicKey>,
+);
+
+impl<S: Storage + Clock + Spawner, T: LimitedSender> CheckedSender for Addressed<'_, S, T> {
+    type PublicKey = T::PublicKey;
+
+    fn recipients(&self) -> Vec<T::PublicKey> {
+        let mut inner = self.0.inner.clone();
+        inner.check(self.1.clone()).map(|it| it.recipients()).unwrap_or_default()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
+        let Self(Outgoing { outlet, channel, inner }, to) = self;
+        let (mut inner, message) = (inner.clone(), message.into().coalesce());
+        outlet.send(*channel, message.clone(), move || drop(inner.send(to, message, priority)));
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+/// The application behind an [`Outlet`].
+pub struct Application<S: Storage, A> {
+    outlet: Arc<Outlet<S>>,
+    inner: A,
+}
+
+impl<S: Storage, A: Clone> Clone for Application<S, A> {
+    fn clone(&self) -> Self {
+        Self { outlet: self.outlet.clone(), inner: self.inner.clone() }
+    }
+}
+
+impl<S, A> Reporter for Application<S, A>
+where
+    S: Storage + Clock + Spawner,
+    A: Reporter<Activity = Activity<Scheme, Digest>>,
+{
+    type Activity = A::Activity;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let Outlet { sections, unsent, me } = &*self.outlet;
+        let kind = match &activity {
+            Activity::Notarize(vote) if Some(vote.signer()) == *me => Kind::Notarize,
+            Activity::Finalize(vote) if Some(vote.signer()) == *me => Kind::Finalize,
+            Activity::Notarization(_) => Kind::Notarize,
+            Activity::Finalization(_) => Kind::Finalize,
+            _ => return self.inner.report(activity),
+        };
+        let id = (activity.view().get(), kind);
+        let is_urgent = matches!(activity, Activity::Finalization(_)) && !sections.may_defer();
+        let mut inner = self.inner.clone();
+        let report = move || _ = inner.report(activity);
+        if is_urgent {
+            let (sections, outlet) = (sections.clone(), self.outlet.clone());
+            unsent.start(async move {
+                sections.flush().await;
+                outlet.after(|vote| vote == id, report);
+            });
+        } else {
+            self.outlet.after(|vote| vote == id, report);
+        }
+        Feedback::Ok
+    }
+}
+
+impl<S: Storage + Clock + Spawner, A: Automaton<Context: Send>> Automaton for Application<S, A> {
+    type Context = A::Context;
+    type Digest = A::Digest;
+
+    async fn propose(&mut self, view: A::Context) -> oneshot::Receiver<A::Digest> {
+        self.inner.propose(view).await
+    }
+
+    async fn verify(&mut self, view: A::Context, digest: A::Digest) -> oneshot::Receiver<bool> {
+        self.inner.verify(view, digest).await
+    }
+}
+
+impl<S: Storage + Clock + Spawner, A: CertifiableAutomaton<Context: Send>> CertifiableAutomaton
+    for Application<S, A>
+{
+    async fn certify(&mut self, round: Round, digest: A::Digest) -> oneshot::Receiver<bool> {
+        let unsent = self.outlet.unsent.clone();
+        let votes = unsent.votes(|vote| vote == (round.view().get(), Kind::Notarize));
+        if votes.is_empty() {
+            return self.inner.certify(round, digest).await;
+        }
+        let (mut inner, (mut sender, receiver)) = (self.inner.clone(), oneshot::channel());
+        self.outlet.unsent.start(async move {
+            let verdict = async {
+                unsent.until_sent(&votes).await;
+                inner.certify(round, digest).await.await
+            };
+            commonware_macros::select! {
+                _ = sender.closed() => {},
+                verdict = verdict => drop(verdict.map(|it| sender.send(it))),
+            }
+        });
+        receiver
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,210 @@
+use super::*;
+use crate::votes::{
+    Alarm,
+    journal::{FILE_BYTES, Keeper, VoteJournal},
+};
+use commonware_codec::Encode as _;
+use commonware_consensus::{
+    simplex::types::{Finalization, Finalize, Notarization, Notarize, Proposal},
+    types::{Epoch, View},
+};
+use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Blob as _, Runner as _, Supervisor as _, WriteOptions, deterministic};
+use commonware_utils::{iter::NonEmpty, sync::Mutex};
+use futures::future::BoxFuture;
+use septet_follower::runtime::Watched;
+use septet_ledger::{JournalPlace, testing::Log};
+use std::time::Duration;
+
+type Disk = deterministic::Context;
+
+/// A witness that answers when it is told to, and all that has left the outlet.
+#[derive(Default)]
+struct Outside {
+    answers: Watched<bool>,
+    is_resharing: bool,
+    seen: Mutex<Vec<&'static str>>,
+}
+
+impl Keeper for Outside {
+    fn may_defer(&self) -> bool {
+        !self.is_resharing
+    }
+
+    fn witness(&self, _: JournalPlace) -> BoxFuture<'_, ()> {
+        Box::pin(self.answers.until(|answers| *answers))
+    }
+}
+
+#[derive(Clone)]
+struct Recorder(Arc<Outside>);
+
+impl Reporter for Recorder {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, _: Self::Activity) -> Feedback {
+        self.0.seen.lock().push("report");
+        Feedback::Ok
+    }
+}
+
+impl Automaton for Recorder {
+    type Context = ();
+    type Digest = Digest;
+
+    async fn propose(&mut self, (): ()) -> oneshot::Receiver<Digest> {
+        unreachable!("no test proposes")
+    }
+
+    async fn verify(&mut self, (): (), _: Digest) -> oneshot::Receiver<bool> {
+        unreachable!("no test verifies")
+    }
+}
+
+impl CertifiableAutomaton for Recorder {
+    async fn certify(&mut self, _: Round, _: Digest) -> oneshot::Receiver<bool> {
+        self.0.seen.lock().push("certify");
+        let (sender, receiver) = oneshot::channel();
+        sender.send(true).unwrap();
+        receiver
+    }
+}
+
+/// Stands in for Simplex at site 1.
+struct Engine {
+    disk: Disk,
+    outside: Arc<Outside>,
+    outlet: Arc<Outlet<Disk>>,
+    schemes: [Scheme; 5],
+}
+
+impl Engine {
+    async fn start(disk: Disk, outside: Outside) -> Self {
+        let (outside, roster) = (Arc::new(outside), Log::new(1, 0).affairs().roster.clone());
+        let journal = VoteJournal::open(disk.child("votes"), 0, FILE_BYTES, outside.clone());
+        let sections =
+            Sections::new(disk.child("sections"), journal.await.unwrap(), Alarm::default());
+        let key = || Arc::new(PrivateKey::from_seed(1));
+        let mut schemes =
+            [1, 2, 3, 4, 5].map(|it| Scheme::signer(&[0; 32], &roster, it, key()).unwrap());
+        let unsent = sections.unsent();
+        schemes[0] = schemes[0].clone().noting(unsent.clone());
+        disk.child("flushes").spawn(|_| async move { unsent.run().await });
+        Self { disk, outside, outlet: Outlet::new(sections.into(), &schemes[0]), schemes }
+    }
+
+    async fn write(&self, view: u64) {
+        let (section, size) = self.outlet.sections.open("", &view.to_be_bytes()).await.unwrap();
+        section.write_at(size, vec![1], WriteOptions::SYNC).await.unwrap();
+    }
+
+    fn send(&self, channel: Channel, message: bytes::Bytes, name: &'static str) {
+        let outside = self.outside.clone();
+        self.outlet.send(channel, message.into(), move || outside.seen.lock().push(name));
+    }
+
+    fn application(&self) -> Application<Disk, Recorder> {
+        self.outlet.application(Recorder(self.outside.clone()))
+    }
+
+    /// Signed by those five of which the first is `first`.
+    fn finalization(&self, view: u64, first: &Scheme) -> Finalization<Scheme, Digest> {
+        let signers = [first].into_iter().chain(&self.schemes[1..]);
+        let votes = Vec::from_iter(signers.map(|it| Finalize::sign(it, block(view)).unwrap()));
+        Finalization::from_finalizes(first, NonEmpty::try_new(votes.iter()).unwrap(), &Sequential)
+            .unwrap()
+    }
+
+    /// A finalization that has come from a peer.
+    fn foreign_finalization(&self, view: u64) -> Finalization<Scheme, Digest> {
+        self.finalization(view, &self.schemes[0].clone().noting(Unsent::default()))
+    }
+
+    async fn seen(&self) -> Vec<&'static str> {
+        self.disk.sleep(Duration::from_secs(1)).await;
+        let mut seen = std::mem::take(&mut *self.outside.seen.lock());
+        seen.sort_unstable();
+        seen
+    }
+}
+
+fn block(view: u64) -> Proposal<Digest> {
+    Proposal::new(Round::new(Epoch::new(0), View::new(view)), View::new(view - 1), Digest([1; 32]))
+}
+
+#[test]
+fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
+    deterministic::Runner::default().start(|disk| async move {
+        let engine = Engine::start(disk, Outside::default()).await;
+        let (own, mut application) = (&engine.schemes[0], engine.application());
+        let votes = engine.schemes.each_ref().map(|it| Notarize::sign(it, block(2)).unwrap());
+        engine.write(2).await;
+        engine.send(Channel::Votes, Vote::Notarize(votes[0].clone()).encode(), "vote");
+        application.report(Activity::Notarize(votes[0].clone()));
+        let all = NonEmpty::try_new(votes.iter()).unwrap();
+        let notarization = Notarization::from_notarizes(own, all, &Sequential).unwrap();
+        let certificate = Certificate::Notarization(notarization.clone());
+        engine.send(Channel::Certificates, certificate.encode(), "certificate");
+        engine.send(Channel::Repairs, certificate.encode(), "repair");
+        application.report(Activity::Notarization(notarization));
+        let verdict = application.certify(block(2).round, Digest([1; 32])).await;
+
+        let vote = Vote::Finalize(Finalize::sign(own, block(1)).unwrap());
+        engine.write(1).await;
+        engine.send(Channel::Votes, vote.encode(), "vote");
+        let finalization = engine.finalization(1, own);
+        engine.send(
+            Channel::Certificates,
+            Certificate::Finalization(finalization.clone()).encode(),
+            "certificate",
+        );
+        application.report(Activity::Finalization(finalization));
+        assert_eq!(engine.seen().await, [""; 0]);
+
+        // A peer's vote rests on neither, and nor does a certificate of another kind.
+        application.report(Activity::Notarize(votes[1].clone()));
+        application.report(Activity::Finalization(engine.foreign_finalization(2)));
+        assert_eq!(engine.seen().await, ["report"; 2]);
+
+        engine.outside.answers.set(true);
+        let all = "certificate certificate certify repair report report report vote vote";
+        assert_eq!((engine.seen().await.join(" "), verdict.await), (all.into(), Ok(true)));
+    });
+}
+
+#[test]
+fn a_finalization_that_may_end_a_resharing_is_on_disk_when_it_is_reported() {
+    for is_resharing in [false, true] {
+        deterministic::Runner::default().start(|disk| async move {
+            let engine = Engine::start(disk, Outside { is_resharing, ..Outside::default() }).await;
+            engine.write(1).await;
+            engine.application().report(Activity::Finalization(engine.foreign_finalization(1)));
+            assert_eq!(engine.outside.seen.lock().is_empty(), is_resharing);
+            assert_eq!(engine.seen().await, ["report"]);
+            let disk = engine.disk.child("reader");
+            let files = disk.scan("votes-0").await.unwrap_or_default();
+            assert_eq!(files.len(), usize::from(is_resharing));
+        });
+    }
+}
+
+#[test]
+fn an_engine_whose_witness_hangs_stops_after_some_hundred_votes() {
+    deterministic::Runner::default().start(|disk| async move {
+        let (engine, mut signed) = (Engine::start(disk, Outside::default()).await, 0);
+        let vote_on = async {
+            for view in 1..10_000 {
+                let vote = Notarize::sign(&engine.schemes[0], block(view)).unwrap();
+                engine.write(view).await;
+                engine.send(Channel::Votes, Vote::Notarize(vote).encode(), "vote");
+                signed = view;
+            }
+        };
+        commonware_macros::select! {
+            _ = vote_on => {},
+            seen = engine.seen() => assert!(seen.is_empty()),
+        }
+        assert_eq!(signed, 512);
+    });
+}
