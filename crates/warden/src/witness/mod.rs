@@ -157,8 +157,10 @@ impl Witness {
         };
         let mut state = self.state();
         if found != *known {
-            *known = found.clone();
-            if state.record.catch_up_with(found.unwrap_or_default()) {
+            let written = std::mem::replace(known, found.clone()).filter(|_| was_flushed);
+            let found = found.unwrap_or_default();
+            let has_forgotten = written.is_some_and(|it| state.record.disown_votes(&it, &found));
+            if state.record.catch_up_with(found) || has_forgotten {
                 state.has_news = true;
                 state.voters.clear();
             }

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 
 /// The incarnation in force, and the candidates that a warden may have parked or be running.
 const MAX_WATERMARKS: usize = 6;
+/// A replica that is being ended makes fewer files of votes.
+const FILES_OUT_OF_REACH: u64 = 1_000;
 /// The incarnation that the genesis names.
 const FOUNDER: u64 = 1;
 
@@ -95,6 +97,25 @@ impl Record {
         let confirmed = self.watermarks.values_mut().filter(|it| it.disk == DiskState::Confirmed);
         confirmed.for_each(|it| it.disk = DiskState::Unconfirmed);
         self
+    }
+
+    /// The file has been `found` with later votes than this warden has last `written` there, so the machine
+    /// was restored with its memory. Rule: the disk must then not pass for the one that has those votes,
+    /// even if its replica has since written as many others. True if that concerns any incarnation.
+    pub(crate) fn disown_votes(&mut self, written: &Self, found: &Self) -> bool {
+        let mut has_disowned = false;
+        for (number, own) in &mut self.watermarks {
+            let votes =
+                |record: &Self| record.watermark(*number).map(|it| (it.round, it.last_vote));
+            let Some((written, found)) = votes(written).zip(votes(found)) else { continue };
+            if written < found {
+                (own.round, own.disk) = (own.round.max(found.0), DiskState::Unconfirmed);
+                own.last_vote = own.last_vote.max(found.1);
+                own.last_vote.file = own.last_vote.file.saturating_add(FILES_OUT_OF_REACH);
+                has_disowned = true;
+            }
+        }
+        has_disowned
     }
 
     /// Takes from `other` whatever has come further. True if anything has.

@@ -342,7 +342,28 @@ fn a_machine_that_is_restored_with_its_memory_sends_no_vote() {
     vote(1);
     (0..3).for_each(|_| wait_for_attempt(&witness));
     assert!(witness.take_news() && orders.try_recv().is_err());
-    assert_eq!(file.recall(), later.without_confirmations());
+    let (kept, later) = (file.recall().watermark(1).unwrap().clone(), later.watermark(1).unwrap());
+    assert!(kept.last_vote >= later.last_vote && kept.disk == DiskState::Unconfirmed);
+}
+
+/// Its replica has flushed another vote, in the place of the one that the restore has lost.
+#[test]
+fn nor_one_that_brings_its_journal_as_far_again() {
+    let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let witness = Witness::with_file(file.clone(), Duration::from_secs(3_600));
+    let (vote, orders) = voter(&witness, &file);
+    vote(1);
+    assert_eq!(orders.recv().unwrap(), (Order::SendVote(1), 1));
+    let lost = with_vote(&record, record.watermark(1).unwrap().round.1, 2);
+    file.write(&lost).unwrap();
+    vote(2);
+    wait_until(|| {
+        witness.state().writer.iter().for_each(|it| it.thread().unpark());
+        witness.state().has_news || orders.try_recv().is_ok()
+    });
+    assert!(witness.take_news(), "it has sent a second vote");
+    let Watermark { round, last_vote, .. } = lost.watermark(1).unwrap();
+    assert!(record_of(&witness).watermark(1).unwrap().has_votes_beyond(0, *round, *last_vote));
 }
 
 /// A restored kernel remembers which blocks the file had.

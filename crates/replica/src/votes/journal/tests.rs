@@ -29,6 +29,8 @@ async fn cast(sections: &Sections<Disk>, vote: VoteId, options: WriteOptions) {
     write(sections, vote.0, options).await;
     sections.save(vote).await;
     sections.unsent().note_sending(vote);
+    // Other tasks run during a real flush.
+    commonware_runtime::reschedule().await;
 }
 
 /// A witness that notes what it is told, and when. It never answers if it `hangs`.

@@ -3,10 +3,12 @@
 //! Simplex sends a vote when the [journal](super::journal) has returned, which is now before the flush.
 //! It also counts that vote at once. So all that it gives out passes an [`Outlet`].
 //!
-//! **Rule:** nothing that rests on a vote leaves the engine before that vote is on disk and with the
-//! witness. That is the vote itself, a certificate of its view and kind, a report of either, the call
-//! to certify its block, and any answer to a request for repairs. A crash before then is like one
-//! before the vote was signed.
+//! **Rule:** a vote's signature leaves the engine only when that vote is on disk and with the witness.
+//! So a certificate of its view and kind waits with it, as do a report of either and any answer to a
+//! request for repairs. A crash before then is like one before the vote was signed.
+//!
+//! The engine may certify a block whose notarization still waits. Its vote to finalize then lies behind
+//! that in the journal, so a site that all others wait for can save both votes with one flush.
 //!
 //! For a vote to nullify the engine itself waits. Those are rare, and it must not enter the next term
 //! before the pacemaker is told.
@@ -19,9 +21,8 @@ use super::{
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::{Decode as _, DecodeExt as _};
 use commonware_consensus::{
-    Automaton, CertifiableAutomaton, Reporter, Viewable as _,
+    Reporter, Viewable as _,
     simplex::types::{Activity, Attributable as _, Certificate, Vote},
-    types::Round,
 };
 use commonware_cryptography::{
     certificate::{Scheme as _, Verifier as _},
@@ -31,7 +32,6 @@ use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _};
 use commonware_runtime::{Clock, IoBuf, IoBufs, Spawner, Storage};
 use commonware_utils::Participant;
 use std::{sync::Arc, time::SystemTime};
-use tokio::sync::oneshot;
 
 /// Holds back what one engine gives out.
 pub struct Outlet<S: Storage> {
@@ -60,9 +60,9 @@ impl<S: Storage + Clock + Spawner> Outlet<S> {
         Outgoing { outlet: self.clone(), channel, inner }
     }
 
-    /// The same for the application.
-    pub fn application<A>(self: &Arc<Self>, inner: A) -> Application<S, A> {
-        Application { outlet: self.clone(), inner }
+    /// The same for its reporter.
+    pub fn reporter<A>(self: &Arc<Self>, inner: A) -> Reports<S, A> {
+        Reports { outlet: self.clone(), inner }
     }
 
     fn send(&self, channel: Channel, message: IoBuf, send: impl FnOnce() + Send + 'static) {
@@ -159,19 +159,19 @@ impl<S: Storage + Clock + Spawner, T: LimitedSender> CheckedSender for Addressed
     }
 }
 
-/// The application behind an [`Outlet`].
-pub struct Application<S: Storage, A> {
+/// A reporter behind an [`Outlet`].
+pub struct Reports<S: Storage, A> {
     outlet: Arc<Outlet<S>>,
     inner: A,
 }
 
-impl<S: Storage, A: Clone> Clone for Application<S, A> {
+impl<S: Storage, A: Clone> Clone for Reports<S, A> {
     fn clone(&self) -> Self {
         Self { outlet: self.outlet.clone(), inner: self.inner.clone() }
     }
 }
 
-impl<S, A> Reporter for Application<S, A>
+impl<S, A> Reporter for Reports<S, A>
 where
     S: Storage + Clock + Spawner,
     A: Reporter<Activity = Activity<Scheme, Digest>>,
@@ -201,43 +201,6 @@ where
             self.outlet.after(|vote| vote == id, report);
         }
         Feedback::Ok
-    }
-}
-
-impl<S: Storage + Clock + Spawner, A: Automaton<Context: Send>> Automaton for Application<S, A> {
-    type Context = A::Context;
-    type Digest = A::Digest;
-
-    async fn propose(&mut self, view: A::Context) -> oneshot::Receiver<A::Digest> {
-        self.inner.propose(view).await
-    }
-
-    async fn verify(&mut self, view: A::Context, digest: A::Digest) -> oneshot::Receiver<bool> {
-        self.inner.verify(view, digest).await
-    }
-}
-
-impl<S: Storage + Clock + Spawner, A: CertifiableAutomaton<Context: Send>> CertifiableAutomaton
-    for Application<S, A>
-{
-    async fn certify(&mut self, round: Round, digest: A::Digest) -> oneshot::Receiver<bool> {
-        let unsent = self.outlet.unsent.clone();
-        let votes = unsent.votes(|vote| vote == (round.view().get(), Kind::Notarize));
-        if votes.is_empty() {
-            return self.inner.certify(round, digest).await;
-        }
-        let (mut inner, (mut sender, receiver)) = (self.inner.clone(), oneshot::channel());
-        self.outlet.unsent.start(async move {
-            let verdict = async {
-                unsent.until_sent(&votes).await;
-                inner.certify(round, digest).await.await
-            };
-            commonware_macros::select! {
-                _ = sender.closed() => {},
-                verdict = verdict => drop(verdict.map(|it| sender.send(it))),
-            }
-        });
-        receiver
     }
 }
 

@@ -6,7 +6,7 @@ use crate::votes::{
 use commonware_codec::Encode as _;
 use commonware_consensus::{
     simplex::types::{Finalization, Finalize, Notarization, Notarize, Proposal},
-    types::{Epoch, View},
+    types::{Epoch, Round, View},
 };
 use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
 use commonware_parallel::Sequential;
@@ -49,28 +49,6 @@ impl Reporter for Recorder {
     }
 }
 
-impl Automaton for Recorder {
-    type Context = ();
-    type Digest = Digest;
-
-    async fn propose(&mut self, (): ()) -> oneshot::Receiver<Digest> {
-        unreachable!("no test proposes")
-    }
-
-    async fn verify(&mut self, (): (), _: Digest) -> oneshot::Receiver<bool> {
-        unreachable!("no test verifies")
-    }
-}
-
-impl CertifiableAutomaton for Recorder {
-    async fn certify(&mut self, _: Round, _: Digest) -> oneshot::Receiver<bool> {
-        self.0.seen.lock().push("certify");
-        let (sender, receiver) = oneshot::channel();
-        sender.send(true).unwrap();
-        receiver
-    }
-}
-
 /// Stands in for Simplex at site 1.
 struct Engine {
     disk: Disk,
@@ -104,8 +82,8 @@ impl Engine {
         self.outlet.send(channel, message.into(), move || outside.seen.lock().push(name));
     }
 
-    fn application(&self) -> Application<Disk, Recorder> {
-        self.outlet.application(Recorder(self.outside.clone()))
+    fn reporter(&self) -> Reports<Disk, Recorder> {
+        self.outlet.reporter(Recorder(self.outside.clone()))
     }
 
     /// Signed by those five of which the first is `first`.
@@ -137,18 +115,17 @@ fn block(view: u64) -> Proposal<Digest> {
 fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
     deterministic::Runner::default().start(|disk| async move {
         let engine = Engine::start(disk, Outside::default()).await;
-        let (own, mut application) = (&engine.schemes[0], engine.application());
+        let (own, mut reporter) = (&engine.schemes[0], engine.reporter());
         let votes = engine.schemes.each_ref().map(|it| Notarize::sign(it, block(2)).unwrap());
         engine.write(2).await;
         engine.send(Channel::Votes, Vote::Notarize(votes[0].clone()).encode(), "vote");
-        application.report(Activity::Notarize(votes[0].clone()));
+        reporter.report(Activity::Notarize(votes[0].clone()));
         let all = NonEmpty::try_new(votes.iter()).unwrap();
         let notarization = Notarization::from_notarizes(own, all, &Sequential).unwrap();
         let certificate = Certificate::Notarization(notarization.clone());
         engine.send(Channel::Certificates, certificate.encode(), "certificate");
         engine.send(Channel::Repairs, certificate.encode(), "repair");
-        application.report(Activity::Notarization(notarization));
-        let verdict = application.certify(block(2).round, Digest([1; 32])).await;
+        reporter.report(Activity::Notarization(notarization));
 
         let vote = Vote::Finalize(Finalize::sign(own, block(1)).unwrap());
         engine.write(1).await;
@@ -159,17 +136,17 @@ fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
             Certificate::Finalization(finalization.clone()).encode(),
             "certificate",
         );
-        application.report(Activity::Finalization(finalization));
+        reporter.report(Activity::Finalization(finalization));
         assert_eq!(engine.seen().await, [""; 0]);
 
         // A peer's vote rests on neither, and nor does a certificate of another kind.
-        application.report(Activity::Notarize(votes[1].clone()));
-        application.report(Activity::Finalization(engine.foreign_finalization(2)));
+        reporter.report(Activity::Notarize(votes[1].clone()));
+        reporter.report(Activity::Finalization(engine.foreign_finalization(2)));
         assert_eq!(engine.seen().await, ["report"; 2]);
 
         engine.outside.answers.set(true);
-        let all = "certificate certificate certify repair report report report vote vote";
-        assert_eq!((engine.seen().await.join(" "), verdict.await), (all.into(), Ok(true)));
+        let all = "certificate certificate repair report report report vote vote";
+        assert_eq!(engine.seen().await.join(" "), all);
     });
 }
 
@@ -179,7 +156,7 @@ fn a_finalization_that_may_end_a_resharing_is_on_disk_when_it_is_reported() {
         deterministic::Runner::default().start(|disk| async move {
             let engine = Engine::start(disk, Outside { is_resharing, ..Outside::default() }).await;
             engine.write(1).await;
-            engine.application().report(Activity::Finalization(engine.foreign_finalization(1)));
+            engine.reporter().report(Activity::Finalization(engine.foreign_finalization(1)));
             assert_eq!(engine.outside.seen.lock().is_empty(), is_resharing);
             assert_eq!(engine.seen().await, ["report"]);
             let disk = engine.disk.child("reader");
