@@ -14,8 +14,6 @@ pub struct Terms {
 impl Terms {
     /// Each view has another leader.
     pub const ROTATING: Self = Self { length: 1, window: 0 };
-    /// A chair's term could last for months. At a block every 12 ms, the window covers a round trip of 384 ms.
-    pub const STABLE: Self = Self { length: 1 << 30, window: 32 };
 
     /// The first view of the term that `view` is in. View 0 is the epoch's anchor, and a term by itself.
     pub fn start(self, view: u64) -> u64 {

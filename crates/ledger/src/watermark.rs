@@ -1,7 +1,7 @@
 //! How far a replica's disk has come. The replica tells its warden, which keeps that as the site's
 //! *witness*, and shows it to the replica's next run (journal/witness.md).
 
-use crate::{Cluster, SealedPauses, Terms};
+use crate::{Cluster, SealedPauses};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A genuine one has under half of this.
@@ -35,7 +35,7 @@ pub struct JournalPlace {
     pub records: u64,
 }
 
-/// Rule: but for its `round`, it names only what has been flushed, so no power cut leaves a disk below it.
+/// Rule: it names only what has been flushed, so no crash or power cut leaves a disk below it.
 ///
 /// Witnesses store this encoding.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,10 +43,6 @@ pub struct Watermark {
     /// The public key of the incarnation. It says nothing about any other.
     pub identity: [u8; 32],
     /// The latest epoch and view in the vote journal, or zeros before the first vote.
-    ///
-    /// It may be that of a vote to notarize that is still being flushed, up to a window beyond the journal's
-    /// last view and in the same term. Such a vote saves no update, and forbids only a second of its kind.
-    /// Rule: so a disk may lack it, and the incarnation's later runs vote to notarize only later views.
     pub round: (u64, u64),
     /// The seal of the newest stored version.
     pub stored: SealedPauses,
@@ -85,12 +81,10 @@ impl Watermark {
             && !has_lagged
     }
 
-    /// Whether a disk lacks one of its votes that it needs. That has a version of this `epoch`, and needs no votes
+    /// Whether a disk lacks one of its votes. That has a version of this `epoch`, and needs no votes
     /// from before it. Its vote journals reach `round` and `place`.
     pub fn has_votes_beyond(&self, epoch: u64, round: (u64, u64), place: JournalPlace) -> bool {
-        // Release 0.1.0 noted no place.
-        let terms = if self.last_vote.records > 0 { Terms::STABLE } else { Terms::ROTATING };
-        (self.round.0 >= epoch && self.round > (round.0, terms.reach(round.1)))
+        (self.round.0 >= epoch && self.round > round)
             || (self.last_vote.epoch >= epoch && self.last_vote > place)
     }
 }

@@ -1,6 +1,7 @@
 //! Models whose every reachable state is visited. docs/models.md says what they cover.
 #![cfg(feature = "check")]
 
+pub mod flushes;
 pub mod key;
 pub mod rejoin;
 pub mod warden;

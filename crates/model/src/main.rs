@@ -30,6 +30,8 @@ enum Which {
     Key(KeyOptions),
     /// The Rules by which replicas that have lost their votes vote again.
     Rejoin(septet_model::rejoin::Scenario),
+    /// The order in which a vote reaches the disk, the witness and the peers.
+    Flushes(septet_model::flushes::Scenario),
 }
 
 #[derive(clap::Args)]
@@ -133,6 +135,7 @@ fn main() -> ExitCode {
         Which::Warden(options) => Warden::search(options.scenario(), threads).map(|it| it.1),
         Which::Key(options) => options.scenario().search(threads),
         Which::Rejoin(scenario) => scenario.search(threads),
+        Which::Flushes(scenario) => scenario.search(threads),
     };
     println!("{states} states in {:.1?}, among them: {}", began.elapsed(), reached.join("; "));
     let Some(story) = broken else { return ExitCode::SUCCESS };

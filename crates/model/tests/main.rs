@@ -169,6 +169,33 @@ mod key {
     }
 }
 
+mod flushes {
+    use septet_model::flushes::*;
+
+    const SMALL: Scenario = Scenario { votes: 3, mutant: None };
+
+    #[test]
+    fn no_power_cut_and_no_restore_makes_a_site_vote_twice() {
+        let outcome = SMALL.search(2);
+        assert_eq!((outcome.broken, &outcome.reached[..]), (None, &[FOUND_OUT, GROUP_COMMIT][..]));
+    }
+
+    #[test]
+    fn each_mutant_breaks_a_promise() {
+        for (mutant, promises) in [
+            (Mutant::SendsWhenSigned, &[HAS_ITS_VOTES][..]),
+            (Mutant::SendsWhenFlushed, &[HAS_ITS_VOTES]),
+            (Mutant::TellsBeforeFlush, &[LOOKS_SOUND, HAS_ITS_VOTES]),
+            (Mutant::ExcusesLastRecord, &[HAS_ITS_VOTES]),
+            (Mutant::ComparesWithMemory, &[VOTES_ONCE]),
+        ] {
+            let story =
+                Scenario { mutant: Some(mutant), ..SMALL }.search(1).broken.unwrap_or_default();
+            assert!(promises.iter().any(|it| story.starts_with(it)), "{mutant:?}: {story}");
+        }
+    }
+}
+
 mod rejoin {
     use clap::ValueEnum;
     use septet_model::rejoin::{

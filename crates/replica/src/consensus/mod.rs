@@ -123,7 +123,7 @@ impl<E: Runtime> Consensus<E> {
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if let Some(scheme) = self.scheme(&progress, &affairs)? {
                     let alarm = Alarm::default();
-                    let sections = self.open_journal(epoch, &affairs, &alarm).await?;
+                    let sections = self.open_journal(epoch, &alarm).await?;
                     let engine = self.engine((&progress, &affairs), scheme, sections, channels);
                     engines.insert(epoch, (engine, alarm));
                 } else {
@@ -180,18 +180,11 @@ impl<E: Runtime> Consensus<E> {
         }
     }
 
-    async fn open_journal(
-        &self,
-        epoch: u64,
-        affairs: &Affairs,
-        alarm: &Alarm,
-    ) -> anyhow::Result<Sections<E>> {
+    async fn open_journal(&self, epoch: u64, alarm: &Alarm) -> anyhow::Result<Sections<E>> {
         let keeper = Arc::new(EpochKeeper { gate: self.gate.clone(), epoch });
         let file_bytes = self.segment_bytes.min(crate::votes::journal::FILE_BYTES);
         let journal = VoteJournal::open(self.ctx.child("votes"), epoch, file_bytes, keeper);
-        let mut journal = journal.await?;
-        journal.terms = affairs.terms();
-        Ok(Sections::new(self.ctx.child("sections"), journal, alarm.clone()))
+        Ok(Sections::new(self.ctx.child("sections"), journal.await?, alarm.clone()))
     }
 
     /// Follows the epoch of `progress` without a vote, until it has ended.
@@ -223,9 +216,7 @@ impl<E: Runtime> Consensus<E> {
                 let began = self.blocks.get(&anchor).map(|it| (it.block.epoch, it.block.view));
                 let rejoined = self.gate.rejoined_in(epoch, began)?;
                 let scheme = Scheme::signer(&anchor, roster, *site, key);
-                Ok(scheme.map(|scheme| {
-                    scheme.rejoined_in(rejoined).notarizing_after(self.gate.witnessed_view(epoch))
-                }))
+                Ok(scheme.map(|scheme| scheme.rejoined_in(rejoined)))
             }
             // The epoch has ended since the caller looked, and its key is erased.
             Err(_) if self.stored_epoch() > epoch => Ok(None),

@@ -24,12 +24,4 @@ impl Keeper for EpochKeeper {
     fn witness(&self, place: JournalPlace) -> BoxFuture<'_, ()> {
         Box::pin(self.gate.wait_for_witness(place))
     }
-
-    fn witness_beside<'a>(
-        &'a self,
-        view: u64,
-        flush: BoxFuture<'a, JournalPlace>,
-    ) -> BoxFuture<'a, ()> {
-        Box::pin(self.gate.wait_for_witness_beside((self.epoch, view), flush))
-    }
 }

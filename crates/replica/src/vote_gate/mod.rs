@@ -5,9 +5,9 @@
 //! | When | It calls |
 //! |---|---|
 //! | before its first vote | [`VoteGate::opened`] |
-//! | before each epoch | [`VoteGate::rejoined_in`] and [`VoteGate::witnessed_view`] |
+//! | before each epoch | [`VoteGate::rejoined_in`] |
 //! | before each vote | [`VoteGate::accepts_date`] and [`VoteGate::wait_after_leap`] |
-//! | before it sends a vote | [`VoteGate::wait_for_witness`] or [`VoteGate::wait_for_witness_beside`] |
+//! | between a vote's flush and its sending | [`VoteGate::wait_for_witness`] |
 //!
 //! [`VoteGate::objection`] gives the reason for people. Two kinds of task close and open the gate:
 //! [`fitness`] finds out a disk that has gone back, and [`disk`] one that hangs or was emptied.

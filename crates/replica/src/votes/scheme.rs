@@ -51,8 +51,6 @@ pub struct Scheme {
     signer: Option<(Participant, Arc<PrivateKey>)>,
     /// The view in which it has [rejoined](crate::vote_gate::fitness::rejoin) without its earlier votes.
     rejoined: Option<Standstill>,
-    /// It may have voted to notarize any view up to this one, in a run whose last flush did not end.
-    notarized_view: u64,
     unsent: Option<Unsent>,
     verified: Arc<Verified>,
 }
@@ -66,16 +64,8 @@ impl Scheme {
         keys.sort();
         let (identities, voting_keys): (Vec<_>, _) = keys.into_iter().unzip();
         let identities = Generic::verifier(anchor, Set::from_iter_dedup(identities));
-        let (notarized_view, unsent, verified) = Default::default();
-        Self {
-            identities,
-            voting_keys,
-            signer: None,
-            rejoined: None,
-            notarized_view,
-            unsent,
-            verified,
-        }
+        let (unsent, verified) = Default::default();
+        Self { identities, voting_keys, signer: None, rejoined: None, unsent, verified }
     }
 
     /// Also votes for `site` with `key`. Gives nothing if the roster has no such site.
@@ -99,11 +89,6 @@ impl Scheme {
     /// The view in which it did.
     pub fn rejoined_view(&self) -> Option<u64> {
         self.rejoined.map(|it| it.round.1)
-    }
-
-    /// Votes to notarize only later views than `notarized_view`.
-    pub fn notarizing_after(self, notarized_view: u64) -> Self {
-        Self { notarized_view, ..self }
     }
 
     /// Notes each signature in `unsent`.
@@ -208,9 +193,7 @@ impl certificate::Scheme for Scheme {
             Kind::Nullify => rejoined.may_nullify(view),
             _ => rejoined.may_vote_for_block(view),
         };
-        if !self.rejoined.is_none_or(allows)
-            || kind == Kind::Notarize && view <= self.notarized_view
-        {
+        if !self.rejoined.is_none_or(allows) {
             return None;
         }
         let ((signer, key), namespace) = (self.signer.as_ref()?, &self.identities.namespace);

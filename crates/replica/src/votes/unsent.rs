@@ -6,7 +6,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use septet_follower::runtime::Watched;
-use std::{collections::BTreeMap, fmt, sync::Arc, task::Poll};
+use std::{collections::BTreeSet, fmt, sync::Arc, task::Poll};
 
 /// An engine stops while so much waits, as it does for a disk or a witness that hangs. Flushes of
 /// 200 ms hold about 200 votes, certificates and reports.
@@ -29,15 +29,8 @@ pub struct Unsent(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    votes: Watched<Votes>,
+    votes: Watched<BTreeSet<VoteId>>,
     tasks: Watched<Tasks>,
-}
-
-#[derive(Default)]
-struct Votes {
-    /// Each with whether it was signed before anything of its view, or of a later one, was written.
-    signed: BTreeMap<VoteId, bool>,
-    last_written_view: u64,
 }
 
 #[derive(Default)]
@@ -49,29 +42,20 @@ struct Tasks {
 
 impl Unsent {
     pub fn note_signature(&self, vote: VoteId) {
-        self.0.votes.with(|it| it.signed.insert(vote, vote.0 > it.last_written_view));
-    }
-
-    pub fn note_write(&self, view: u64) {
-        self.0.votes.with(|it| it.last_written_view = view.max(it.last_written_view));
+        self.0.votes.with(|it| it.insert(vote));
     }
 
     pub fn note_sending(&self, vote: VoteId) {
-        self.0.votes.update(|it| it.signed.remove(&vote));
+        self.0.votes.update(|it| it.remove(&vote));
     }
 
     /// Those that `matter`.
     pub fn votes(&self, matter: impl Fn(VoteId) -> bool) -> Vec<VoteId> {
-        self.0.votes.with(|it| it.signed.keys().copied().filter(|vote| matter(*vote)).collect())
-    }
-
-    /// Whether the journal had nothing of its view, or of a later one, when `vote` was signed.
-    pub fn is_foremost(&self, vote: VoteId) -> bool {
-        self.0.votes.with(|it| it.signed.get(&vote) == Some(&true))
+        self.0.votes.with(|it| it.iter().copied().filter(|vote| matter(*vote)).collect())
     }
 
     pub async fn until_sent(&self, votes: &[VoteId]) {
-        self.0.votes.until(|it| !votes.iter().any(|vote| it.signed.contains_key(vote))).await;
+        self.0.votes.until(|it| !votes.iter().any(|vote| it.contains(vote))).await;
     }
 
     /// Has [`Self::run`] carry `task` out.

@@ -342,8 +342,7 @@ fn a_machine_that_is_restored_with_its_memory_sends_no_vote() {
     vote(1);
     (0..3).for_each(|_| wait_for_attempt(&witness));
     assert!(witness.take_news() && orders.try_recv().is_err());
-    let (kept, later) = (file.recall().watermark(1).unwrap().clone(), later.watermark(1).unwrap());
-    assert!(kept.last_vote >= later.last_vote && kept.disk == DiskState::Unconfirmed);
+    assert_eq!(file.recall(), later.without_confirmations());
 }
 
 /// Its replica has flushed another vote, in the place of the one that the restore has lost.

@@ -90,8 +90,6 @@ struct Votes {
     /// False only in tests that play no warden.
     must_wait: bool,
     last: JournalPlace,
-    /// The latest vote to notarize of which the witness is told before its flush has ended.
-    notarized: Round,
     /// The latest round in the vote journal when the votes were [ended](VoteGate::end_votes).
     ended_in: Option<Round>,
     /// How many have begun to wait, and how many of those the witness has.
@@ -170,15 +168,6 @@ impl Witnessed {
         }
     }
 
-    fn note_vote(&self, notarized: Round, place: JournalPlace) {
-        self.votes.with(|votes| {
-            if votes.ended_in.is_none() {
-                (votes.notarized, votes.last) =
-                    (votes.notarized.max(notarized), votes.last.max(place));
-            }
-        });
-    }
-
     fn confirm(&self) {
         self.disk.update(|disk| {
             if *disk == DiskState::Unconfirmed {
@@ -225,30 +214,8 @@ impl VoteGate {
 
     /// Returns when the vote that has been flushed at `place` may be sent.
     pub async fn wait_for_witness(&self, place: JournalPlace) {
-        self.until_witnessed(self.ask_witness(place)).await;
-    }
-
-    /// The same for a vote to notarize `round`, whose `flush` has yet to end.
-    pub async fn wait_for_witness_beside(
-        &self,
-        round: Round,
-        flush: impl Future<Output = JournalPlace>,
-    ) {
-        self.witnessed.note_vote(round, JournalPlace::default());
-        let number = self.ask_witness(JournalPlace::default());
-        let flush = async { self.witnessed.note_vote(round, flush.await) };
-        futures::join!(flush, self.until_witnessed(number));
-        self.witnessed.votes.until(|it| it.ended_in.is_none()).await;
-    }
-
-    async fn until_witnessed(&self, number: u64) {
+        let number = self.ask_witness(place);
         self.witnessed.votes.until(|it| it.witnessed >= number && it.ended_in.is_none()).await;
-    }
-
-    /// The latest view of `epoch` that an earlier run may have voted to notarize, whatever the disk says.
-    pub fn witnessed_view(&self, epoch: u64) -> u64 {
-        let round = self.witnessed.watermark.lock().as_ref().map(|it| it.round);
-        round.filter(|round| round.0 == epoch).map_or(0, |round| round.1)
     }
 
     /// Gives the round and the place of this run's last vote. An aborted stage may still flush another.
@@ -260,10 +227,12 @@ impl VoteGate {
 
     /// Gives the number under which the warden will answer.
     fn ask_witness(&self, place: JournalPlace) -> u64 {
-        self.witnessed.note_vote(Round::default(), place);
         self.witnessed.votes.update(|votes| {
             if !votes.is_waiting() {
                 votes.waiting_since = (self.node.uptime)();
+            }
+            if votes.ended_in.is_none() {
+                votes.last = votes.last.max(place);
             }
             votes.begun += u64::from(votes.must_wait);
             votes.begun
@@ -315,11 +284,13 @@ impl VoteGate {
 
     /// See [`septet_ledger::handover::Order::SendVote`].
     pub fn send_vote(&self, number: u64) {
-        let (now, before) = ((self.node.uptime)(), self.witnessed.votes.get());
-        if number > before.witnessed {
-            self.witnessed.votes.update(|it| (it.witnessed, it.waiting_since) = (number, now));
-            self.note_flush(Volume::Witness, now.saturating_sub(before.waiting_since));
-        }
+        let now = (self.node.uptime)();
+        let since = self.witnessed.votes.update(|votes| {
+            let is_new = number > votes.witnessed;
+            votes.witnessed = votes.witnessed.max(number);
+            is_new.then(|| std::mem::replace(&mut votes.waiting_since, now))
+        });
+        since.inspect(|since| self.note_flush(Volume::Witness, now.saturating_sub(*since)));
     }
 
     fn is_witness_late(&self) -> bool {
@@ -371,9 +342,7 @@ impl VoteGate {
         let theirs = watermark.stored.seal.claim;
         if has_lost_votes || theirs.height > own.height {
             tracing::warn!(theirs.height, own.height, "its witness remembers more than its disk");
-            let view =
-                last_view.filter(|_| !has_lost_votes).unwrap_or(u64::MAX).min(watermark.round.1);
-            *witnessed.lost.lock() = Mark { epoch, view, height: theirs.height };
+            *witnessed.lost.lock() = Mark { epoch, view: watermark.round.1, height: theirs.height };
             witnessed.disk.set(DiskState::Old);
             self.rejoining.lock().is_contradicted = true;
         } else if stored.is_some_and(|it| watermark.confirms(&self.node.identity, &it)) {
@@ -435,9 +404,8 @@ impl VoteGate {
     fn watermark(&self) -> Option<Watermark> {
         // Read first, so that it is no later than the round in which the votes end meanwhile.
         let journaled = self.journaled_view.get();
-        let Votes { ended_in, notarized, .. } = self.witnessed.votes.get();
-        let mut round =
-            ended_in.unwrap_or(journaled).max(notarized).max(*self.witnessed.kept_round.lock());
+        let journaled = self.witnessed.votes.get().ended_in.unwrap_or(journaled);
+        let mut round = journaled.max(*self.witnessed.kept_round.lock());
         let mut stored = SealedPauses::of(&*self.chain.stored.get()?);
         let mut last_vote = self.witnessed.last_vote();
         if let Some(earlier) = self.witnessed.watermark.lock().clone() {
@@ -497,72 +465,6 @@ mod tests {
                 gate.send_vote(number);
                 assert!(vote.now_or_never().is_some());
             }
-        });
-    }
-
-    #[test]
-    fn a_vote_to_notarize_is_reported_before_its_flush_and_waits_for_both() {
-        for is_flushed_first in [false, true] {
-            with_reports(Mark::default(), async |ctx, gate, last_report| {
-                let place = JournalPlace { epoch: 0, file: 0, records: 5 };
-                let flush = Watched::new(None);
-                gate.note_journaled((0, 9));
-                let mut vote =
-                    Box::pin(gate.wait_for_witness_beside((0, 10), flush.wait(Option::take)));
-                assert!((&mut vote).now_or_never().is_none());
-                ctx.sleep(Duration::from_millis(5)).await;
-                let (number, told) = last_report();
-                assert_eq!((told.round, told.last_vote), ((0, 10), JournalPlace::default()));
-                for ends_flush in [is_flushed_first, !is_flushed_first] {
-                    assert!((&mut vote).now_or_never().is_none());
-                    if ends_flush { flush.set(Some(place)) } else { gate.send_vote(number) }
-                }
-                assert!(vote.now_or_never().is_some());
-                assert_eq!(gate.witnessed.last_vote(), place);
-            });
-        }
-    }
-
-    /// The power has failed between the two flushes, or the disk was restored to that moment.
-    #[test]
-    fn a_disk_may_lack_only_votes_to_notarize_and_its_replica_never_casts_those_again() {
-        use commonware_consensus::{
-            simplex::types::{Finalize, Notarize, Proposal},
-            types::{Epoch, Round, View},
-        };
-        use commonware_cryptography::{Signer as _, ed25519::PrivateKey, sha256::Digest};
-        with_reports(Mark::default(), async |ctx, gate, last_report| {
-            ctx.sleep(2 * REPORT_INTERVAL).await;
-            let place = |records| JournalPlace { epoch: 0, file: 0, records };
-            let told = |view, records| Watermark {
-                round: (0, view),
-                last_vote: place(records),
-                ..last_report().1
-            };
-            let watermark = told(41, 5);
-            let lacks =
-                |last_view, records| watermark.has_votes_beyond(0, (0, last_view), place(records));
-            assert_eq!([lacks(9, 5), lacks(8, 5), lacks(41, 4)], [false, true, true]);
-            let next_term = septet_ledger::Terms::STABLE.next_start(1);
-            let watermark_there = Watermark { round: (0, next_term), ..watermark.clone() };
-            assert!(watermark_there.has_votes_beyond(0, (0, next_term - 1), place(5)));
-
-            gate.note_watermark(watermark);
-            let (roster, key) = (Log::new(1, 0).affairs().roster.clone(), PrivateKey::from_seed(1));
-            let scheme = crate::votes::Scheme::signer(&[0; 32], &roster, 1, key.into()).unwrap();
-            let scheme = scheme.notarizing_after(gate.witnessed_view(0));
-            let votes = |view| {
-                let round = Round::new(Epoch::new(0), View::new(view));
-                let block = Proposal::new(round, View::zero(), Digest([1; 32]));
-                [
-                    Notarize::sign(&scheme, block.clone()).is_some(),
-                    Finalize::sign(&scheme, block).is_some(),
-                ]
-            };
-            assert_eq!(
-                ([41, 42].map(votes), gate.witnessed_view(1)),
-                ([[false, true], [true; 2]], 0)
-            );
         });
     }
 

@@ -29,7 +29,7 @@ pub use section::{Section, Sections};
 
 use super::{
     Alarm, Scheme,
-    unsent::{Kind, Unsent, VoteId},
+    unsent::{Kind, Unsent},
 };
 use crate::Unfit;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,7 +48,7 @@ use septet_follower::{
     runtime::{Runtime, Watched},
     store::{FROM_DISK, Flaw, Reader},
 };
-use septet_ledger::{JournalPlace, Terms};
+use septet_ledger::JournalPlace;
 use septet_protocol::encode;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -185,15 +185,6 @@ pub trait Keeper: Send + Sync {
     fn witness(&self, _place: JournalPlace) -> BoxFuture<'_, ()> {
         Box::pin(ready(()))
     }
-
-    /// Returns when `flush` has, and the witness knows of a vote to notarize `view`. It is told at once.
-    fn witness_beside<'a>(
-        &'a self,
-        _view: u64,
-        flush: BoxFuture<'a, JournalPlace>,
-    ) -> BoxFuture<'a, ()> {
-        Box::pin(async { _ = flush.await })
-    }
 }
 
 impl Keeper for () {}
@@ -205,8 +196,6 @@ pub struct VoteJournal<S: Storage> {
     files: tokio::sync::Mutex<Files<S>>,
     unsent: Unsent,
     keeper: Arc<dyn Keeper>,
-    /// Of its epoch.
-    pub terms: Terms,
     /// Where the votes of earlier runs end.
     opened_at: JournalPlace,
 }
@@ -219,8 +208,7 @@ struct Flushes {
     deferred: BTreeSet<u64>,
     begun: u64,
     ended: u64,
-    /// The latest view of which this run has flushed anything, and where its last record is.
-    last_view: u64,
+    /// Where the last record of this run is.
     end: JournalPlace,
 }
 
@@ -230,8 +218,8 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         let StoredVotes { folder, contents, file_numbers, end: opened_at, .. } = stored;
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
         let flushes = Watched::new(Flushes { whole: contents.clone(), ..Flushes::default() });
-        let (contents, unsent, terms) = (Mutex::new(contents), Unsent::default(), Terms::ROTATING);
-        Self { contents, flushes, files, unsent, keeper, terms, opened_at }
+        let (contents, unsent) = (Mutex::new(contents), Unsent::default());
+        Self { contents, flushes, files, unsent, keeper, opened_at }
     }
 
     /// Opens the journal of `epoch` for voting. Fails with [`Unfit`] if it may have lost votes.
@@ -258,15 +246,14 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Simplex has ended a write to the section of `view`.
     async fn end_write(&self, view: u64, alarm: &Alarm) {
         self.defer(view);
-        for vote in self.unsent.votes(|(_, kind)| kind == Kind::Nullify) {
-            self.save(vote, alarm).await;
+        if !self.unsent.votes(|(_, kind)| kind == Kind::Nullify).is_empty() {
+            self.save(alarm).await;
         }
         self.unsent.until_few_wait().await;
     }
 
     fn defer(&self, view: u64) {
         let Some(section) = self.contents.lock().get(&view).cloned() else { return };
-        self.unsent.note_write(view);
         self.flushes.update(|it| {
             it.whole.insert(view, section);
             it.deferred.insert(view);
@@ -279,19 +266,11 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         self.flushes.with(|it| it.whole.remove(&view));
     }
 
-    /// Returns when `vote`, which Simplex has written, is on disk and with the witness.
+    /// Returns when the votes that Simplex has written are on disk and with the witness.
     ///
-    /// **Rule:** the witness hears of a vote only after its flush, so that a power cut does not look like a
-    /// restore. The exception is a vote to notarize that is the first entry of a new view, within the window of
-    /// one on disk. A replica that lacks only those [can do without them](septet_ledger::Watermark::round).
-    async fn save(&self, vote @ (view, kind): VoteId, alarm: &Alarm) {
-        let flush = alarm.guard(self.flush());
-        let reach = self.terms.reach(self.flushes.with(|it| it.last_view));
-        if kind == Kind::Notarize && view <= reach && self.unsent.is_foremost(vote) {
-            self.keeper.witness_beside(view, Box::pin(flush)).await;
-        } else {
-            self.keeper.witness(flush.await).await;
-        }
+    /// **Rule:** the witness hears of them only after their flush, or a power cut would look like a restore.
+    async fn save(&self, alarm: &Alarm) {
+        self.keeper.witness(alarm.guard(self.flush()).await).await;
     }
 
     /// When this returns, all that was deferred at the call is on disk, at that place or before.
@@ -303,7 +282,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             return Ok(end);
         }
         let (is_spent, began) = (files.is_spent(), files.now());
-        let (record, view, number) = self.flushes.update(|it| {
+        let (record, last_view, number) = self.flushes.update(|it| {
             it.begun += 1;
             let deferred = std::mem::take(&mut it.deferred);
             let wanted = it.whole.iter().filter(|(view, _)| is_spent || deferred.contains(view));
@@ -319,10 +298,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         }
         let (file, records) = files.end();
         let end = JournalPlace { file, records, ..self.opened_at };
-        let last_view = self.flushes.with(|it| {
-            (it.ended, it.end, it.last_view) = (number, end, view.max(it.last_view));
-            it.last_view
-        });
+        self.flushes.with(|it| (it.ended, it.end) = (number, end));
         self.keeper.note_flush(last_view, files.now().duration_since(began).unwrap_or_default());
         Ok(end)
     }

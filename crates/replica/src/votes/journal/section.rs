@@ -1,10 +1,7 @@
 //! Shows a [`VoteJournal`] to Simplex as the folder of files that it expects.
 
 use super::VoteJournal;
-use crate::votes::{
-    Alarm,
-    unsent::{Unsent, VoteId},
-};
+use crate::votes::{Alarm, unsent::Unsent};
 use bytes::Buf;
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, ReadOptions, Spawner,
@@ -39,8 +36,8 @@ impl<S: Storage + Clock + Spawner> Sections<S> {
     }
 
     /// See [`VoteJournal::save`].
-    pub async fn save(&self, vote: VoteId) {
-        self.journal.save(vote, &self.alarm).await;
+    pub async fn save(&self) {
+        self.journal.save(&self.alarm).await;
     }
 
     /// Returns when all that Simplex has written is on disk.

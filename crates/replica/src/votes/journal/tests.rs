@@ -21,24 +21,17 @@ async fn start(disk: &Disk) -> anyhow::Result<Sections<Disk>> {
 }
 
 async fn vote(sections: &Sections<Disk>, view: u64, options: WriteOptions) {
-    cast(sections, (view, Kind::Finalize), options).await;
-}
-
-async fn cast(sections: &Sections<Disk>, vote: VoteId, options: WriteOptions) {
-    sections.unsent().note_signature(vote);
-    write(sections, vote.0, options).await;
-    sections.save(vote).await;
-    sections.unsent().note_sending(vote);
+    write(sections, view, options).await;
+    sections.save().await;
     // Other tasks run during a real flush.
     commonware_runtime::reschedule().await;
 }
 
-/// A witness that notes what it is told, and when. It never answers if it `hangs`.
+/// A witness that notes what it is told. It never answers if it `hangs`.
 #[derive(Default)]
 struct Listener {
     hangs: bool,
     places: Mutex<Vec<JournalPlace>>,
-    views_before_their_flush: Mutex<Vec<u64>>,
 }
 
 impl Keeper for Listener {
@@ -46,21 +39,10 @@ impl Keeper for Listener {
         self.places.lock().push(place);
         if self.hangs { Box::pin(std::future::pending()) } else { Box::pin(ready(())) }
     }
-
-    fn witness_beside<'a>(
-        &'a self,
-        view: u64,
-        flush: BoxFuture<'a, JournalPlace>,
-    ) -> BoxFuture<'a, ()> {
-        self.views_before_their_flush.lock().push(view);
-        Box::pin(async { _ = flush.await })
-    }
 }
 
-async fn start_beside(disk: &Disk, witness: &Arc<Listener>, terms: Terms) -> Sections<Disk> {
-    let mut journal =
-        VoteJournal::open(disk.child("votes"), 0, 1_000, witness.clone()).await.unwrap();
-    journal.terms = terms;
+async fn start_beside(disk: &Disk, witness: &Arc<Listener>) -> Sections<Disk> {
+    let journal = VoteJournal::open(disk.child("votes"), 0, 1_000, witness.clone()).await.unwrap();
     Sections::new(disk.child("sections"), journal, Alarm::default())
 }
 
@@ -220,7 +202,7 @@ fn the_next_file_is_made_ahead_and_is_not_used_after_a_standstill() {
 fn a_vote_waits_after_its_flush_and_the_engine_only_for_one_to_nullify() {
     deterministic::Runner::default().start(|disk| async move {
         let witness = Arc::new(Listener { hangs: true, ..Listener::default() });
-        let sections = start_beside(&disk, &witness, Terms::ROTATING).await;
+        let sections = start_beside(&disk, &witness).await;
         sections.unsent().note_signature((1, Kind::Notarize));
         write(&sections, 1, WriteOptions::SYNC).await;
         select! {
@@ -240,29 +222,14 @@ fn a_vote_waits_after_its_flush_and_the_engine_only_for_one_to_nullify() {
 fn votes_that_wait_together_share_a_record_that_has_no_half_written_entry() {
     deterministic::Runner::default().start(|disk| async move {
         let witness = Arc::<Listener>::default();
-        let sections = start_beside(&disk, &witness, Terms::ROTATING).await;
+        let sections = start_beside(&disk, &witness).await;
         for view in 1..=5 {
             write(&sections, view, WriteOptions::SYNC).await;
         }
         write(&sections, 5, WriteOptions::default()).await;
-        futures::future::join_all((1..=5).map(|view| sections.save((view, Kind::Finalize)))).await;
+        futures::future::join_all((1..=5).map(|_| sections.save())).await;
         assert_eq!(Vec::from_iter(witness.places.lock().iter().map(|it| it.records)), [1; 5]);
         assert_eq!(entries_after_crash(sections, &disk).await, [1; 5]);
-    });
-}
-
-#[test]
-fn the_witness_hears_before_the_flush_only_of_a_foremost_vote_to_notarize_within_the_window() {
-    deterministic::Runner::default().start(|disk| async move {
-        let (witness, terms) = (Arc::<Listener>::default(), Terms { length: 20, window: 4 });
-        let sections = start_beside(&disk, &witness, terms).await;
-        for view in [1, 2, 6, 5, 11, 20, 21, 22] {
-            cast(&sections, (view, Kind::Notarize), WriteOptions::SYNC).await;
-        }
-        write(&sections, 23, WriteOptions::SYNC).await;
-        cast(&sections, (23, Kind::Notarize), WriteOptions::SYNC).await;
-        cast(&sections, (24, Kind::Finalize), WriteOptions::SYNC).await;
-        assert_eq!(*witness.views_before_their_flush.lock(), [2, 6, 22]);
     });
 }
 
@@ -273,7 +240,7 @@ fn each_vote_waits_with_a_place_that_no_earlier_disk_reaches_and_again_after_a_r
     let end_after = |votes: usize| {
         deterministic::Runner::default().start(|disk| async move {
             let witness = Arc::<Listener>::default();
-            let start = || start_beside(&disk, &witness, Terms::ROTATING);
+            let start = || start_beside(&disk, &witness);
             let sections = start().await;
             for view in &VIEWS[..votes] {
                 vote(&sections, *view, WriteOptions::SYNC).await;

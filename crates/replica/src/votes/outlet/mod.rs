@@ -97,7 +97,7 @@ impl<S: Storage + Clock + Spawner> Outlet<S> {
             return unsent.note_sending(vote);
         }
         self.unsent.start(async move {
-            sections.save(vote).await;
+            sections.save().await;
             send();
             unsent.note_sending(vote);
         });
