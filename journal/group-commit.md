@@ -53,3 +53,6 @@ Nor were writes into space that was written ahead, which would save about 0.1 ms
 
 A machine is restored with its memory, and has lost one vote. Its replica flushes another in the same place, and tells the warden before that has read the witness. The warden compared the file with what it had been *told*, found nothing later, and let the second vote go.
 It now compares the file with what it has last *written*, and convicts the disk whatever its journal has gained since. The mutant is `compares-with-memory`, and the test `nor_one_that_brings_its_journal_as_far_again`.
+
+The model then found what is left of it. If the power fails after the second flush and before that read, the next warden finds a journal as long as the witness says. That takes a restore with memory, and a power cut within 100 ms of it.
+The cure is a digest of the last record in the watermark, which changes the witness's format. It is not built (`known_bug_784_nor_a_power_cut_just_after_a_restore_with_memory`).

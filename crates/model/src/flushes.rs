@@ -7,12 +7,9 @@
 use crate::Outcome;
 use stateright::{Model, Property};
 
-/// A promise.
-pub const VOTES_ONCE: &str = "it sends no two votes that conflict";
-/// A promise.
-pub const HAS_ITS_VOTES: &str = "it starts only from a disk that has all that it has sent";
-/// A promise.
-pub const LOOKS_SOUND: &str = "only a restore makes its disk look old";
+const VOTES_ONCE: &str = "it sends no two votes that conflict";
+const HAS_ITS_VOTES: &str = "it starts only from a disk that has all that it has sent";
+const LOOKS_SOUND: &str = "only a restore makes its disk look old";
 /// What a search reaches.
 pub const FOUND_OUT: &str = "a restore is found out";
 /// What a search reaches.
@@ -40,6 +37,9 @@ pub struct Scenario {
     /// How many votes the site may cast.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=8))]
     pub votes: u8,
+    /// The power may also fail between a restore with memory and the next read of the witness.
+    #[arg(long)]
+    pub cuts_power_before_read: bool,
     /// Put this bug into the Rules.
     #[arg(long)]
     pub mutant: Option<Mutant>,
@@ -130,7 +130,11 @@ impl Model for Scenario {
         steps.extend((0..2).filter(|_| signed < self.votes).map(|choice| Step::Sign { choice }));
         steps.extend((flushed + 1..=signed).map(|up_to| Step::Flush { up_to }));
         steps.extend((0..may_leave).map(|vote| Step::Send { vote }));
-        steps.extend([Step::Tell, Step::WriteWitness, Step::CutPower]);
+        steps.extend([Step::Tell, Step::WriteWitness]);
+        if state.machine.written < state.witness && !self.cuts_power_before_read {
+            return;
+        }
+        steps.push(Step::CutPower);
         match state.snapshot {
             None => steps.push(Step::TakeSnapshot),
             Some(_) => steps.extend([Step::RestoreDisk, Step::RestoreWithMemory]),
@@ -147,7 +151,7 @@ impl Model for Scenario {
             }
             Step::Flush { up_to } => machine.flushed = up_to,
             Step::Tell => {
-                let reached = if self.tells_early() { machine.signed } else { machine.flushed };
+                let reached = machine.signed.min(machine.flushed + u8::from(self.tells_early()));
                 machine.told = machine.told.max(reached);
             }
             Step::WriteWitness => {

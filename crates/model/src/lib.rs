@@ -3,6 +3,7 @@
 
 pub mod flushes;
 pub mod key;
+pub mod nullify_ahead;
 pub mod rejoin;
 pub mod warden;
 

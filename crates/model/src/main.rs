@@ -32,6 +32,8 @@ enum Which {
     Rejoin(septet_model::rejoin::Scenario),
     /// The order in which a vote reaches the disk, the witness and the peers.
     Flushes(septet_model::flushes::Scenario),
+    /// The Rules for votes to nullify views that a site has not reached.
+    NullifyAhead(septet_model::nullify_ahead::Scenario),
 }
 
 #[derive(clap::Args)]
@@ -136,6 +138,7 @@ fn main() -> ExitCode {
         Which::Key(options) => options.scenario().search(threads),
         Which::Rejoin(scenario) => scenario.search(threads),
         Which::Flushes(scenario) => scenario.search(threads),
+        Which::NullifyAhead(scenario) => scenario.search(threads),
     };
     println!("{states} states in {:.1?}, among them: {}", began.elapsed(), reached.join("; "));
     let Some(story) = broken else { return ExitCode::SUCCESS };

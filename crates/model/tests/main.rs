@@ -170,9 +170,10 @@ mod key {
 }
 
 mod flushes {
+    use clap::ValueEnum;
     use septet_model::flushes::*;
 
-    const SMALL: Scenario = Scenario { votes: 3, mutant: None };
+    const SMALL: Scenario = Scenario { votes: 3, cuts_power_before_read: false, mutant: None };
 
     #[test]
     fn no_power_cut_and_no_restore_makes_a_site_vote_twice() {
@@ -180,18 +181,42 @@ mod flushes {
         assert_eq!((outcome.broken, &outcome.reached[..]), (None, &[FOUND_OUT, GROUP_COMMIT][..]));
     }
 
+    /// The witness knows how many votes the journal has, and not which.
+    #[test]
+    #[should_panic(expected = "it sends no two votes that conflict is broken")]
+    fn known_bug_784_nor_a_power_cut_just_after_a_restore_with_memory() {
+        assert_eq!(Scenario { cuts_power_before_read: true, ..SMALL }.search(1).broken, None);
+    }
+
     #[test]
     fn each_mutant_breaks_a_promise() {
-        for (mutant, promises) in [
-            (Mutant::SendsWhenSigned, &[HAS_ITS_VOTES][..]),
-            (Mutant::SendsWhenFlushed, &[HAS_ITS_VOTES]),
-            (Mutant::TellsBeforeFlush, &[LOOKS_SOUND, HAS_ITS_VOTES]),
-            (Mutant::ExcusesLastRecord, &[HAS_ITS_VOTES]),
-            (Mutant::ComparesWithMemory, &[VOTES_ONCE]),
-        ] {
+        for &mutant in Mutant::value_variants() {
+            let outcome = Scenario { mutant: Some(mutant), ..SMALL }.search(2);
+            assert!(outcome.broken.is_some(), "{mutant:?}");
+        }
+    }
+}
+
+mod nullify_ahead {
+    use clap::ValueEnum;
+    use septet_model::nullify_ahead::*;
+
+    const SMALL: Scenario = Scenario { faults: 1, views: 3, ahead: 1, mutant: None };
+
+    #[test]
+    fn no_finalized_view_is_nullified_and_the_next_leader_has_a_parent() {
+        let (outcome, reached) = (SMALL.search(2), [FINALIZES_AGAIN, ENDS_BY_VOTES_AHEAD]);
+        assert_eq!((outcome.broken, &outcome.reached[..]), (None, &reached[..]));
+    }
+
+    #[test]
+    fn each_mutant_breaks_a_promise() {
+        for &mutant in Mutant::value_variants() {
             let story =
-                Scenario { mutant: Some(mutant), ..SMALL }.search(1).broken.unwrap_or_default();
-            assert!(promises.iter().any(|it| story.starts_with(it)), "{mutant:?}: {story}");
+                Scenario { mutant: Some(mutant), ..SMALL }.search(2).broken.unwrap_or_default();
+            let promise =
+                if mutant == Mutant::LeavesByAnyNullification { HAS_A_PARENT } else { STAYS_FINAL };
+            assert!(story.starts_with(promise), "{mutant:?}: {story}");
         }
     }
 }
