@@ -40,7 +40,7 @@ pub use export::{export, export_owners, export_with_progress, rdata_text};
 pub use fact::Fact;
 pub use import::{ImportError, Imported, Note, import};
 pub use key::{Validity, ZoneKey};
-pub use leaf::{Leaf, Node, Owner, Record};
+pub use leaf::{Leaf, Node, Owner, Record, Salt};
 pub use public_key::{DNSKEY_TTL_S, KeyId, PublicKey};
 pub use records::Records;
 pub use revision::{Pending, Revision};

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::Rtype;
 
 use crate::draft::{change_serial, soa_serial};
-use crate::leaf::{Signatures, Signer, alleged_soa};
-use crate::{Node, PublicKey, ZoneKey};
+use crate::leaf::{Signatures, Signer};
+use crate::{Leaf, Node, PublicKey, ZoneKey};
 
 /// The serial of an SOA, and the signature of that SOA. Its other fields are those of the version
 /// that it [fits](Self::fits). Sites store this encoding.
@@ -20,8 +20,8 @@ pub struct SignedSerial {
 impl SignedSerial {
     /// That of the zone with this leaf at its apex, once it is signed. Any other bytes may be given.
     pub fn of(apex: &[u8]) -> Option<Self> {
-        let (rdata, signature) = alleged_soa(apex)?;
-        Some(Self { serial: soa_serial(rdata), signature })
+        let soa = Leaf::checked(apex)?.rrset(Rtype::SOA)?;
+        Some(Self { serial: soa_serial(soa.encoded_rdatas()), signature: soa.signature()?.owned() })
     }
 
     /// Whether each published key that signs `apex` has signed its SOA with this serial in place of

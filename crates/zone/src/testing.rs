@@ -5,7 +5,10 @@
 
 use ed25519_dalek::{Signer as _, SigningKey};
 
-use crate::{Claim, Draft, Name, Owner, Seal, Trie, Unsigned, Validity, ZoneKey, import, seal};
+use crate::{Claim, Draft, Name, Owner, Salt, Seal, Trie, Unsigned, Validity, ZoneKey, import, seal};
+
+/// That of the zones that are signed here.
+pub const SALT: Salt = Salt([0x5a; 32]);
 
 /// A whole zone key, and the validity that it gives to signatures.
 pub struct LocalSigner {
@@ -32,7 +35,7 @@ impl LocalSigner {
     /// If the import fails.
     pub fn sign_zone(&self, origin: &Name, text: &str) -> Trie {
         let imported = import::import_with_flaw(origin, "test.zone", text.as_bytes(), |_| Owner(1));
-        let zone = imported.unwrap_or_else(|error| panic!("{error}")).0.trie;
+        let zone = imported.unwrap_or_else(|error| panic!("{error}")).0.trie.with_salt(Some(SALT));
         let mut draft = Draft::new(origin.clone(), zone.clone());
         draft.publish_key(&self.key());
         draft.renew(&[0; 20], None, usize::MAX);

@@ -7,10 +7,10 @@
 use super::relay::lock;
 use crate::RollbackDetector;
 use septet_zone::{
-    Leaf, Name,
+    Name,
     answer::{Query, Shows},
     nsec3,
-    proof::Proven,
+    proof::{Proven, Told},
     trie::Key,
 };
 use std::{
@@ -77,12 +77,11 @@ impl MarkedAnswers {
         let mut say = |subject: Subject, content: Content| {
             hashes.push([self.hasher.hash_one(&subject), self.hasher.hash_one((subject, content))]);
         };
-        for (key, records) in proof.records_told(query) {
-            let Some(records) = records else {
+        for (key, told) in proof.records_told(query) {
+            let Some(Told { leaf, records }) = told else {
                 say(Subject::Name(key), Content::Absent);
                 continue;
             };
-            let leaf = Leaf::new(&records);
             if leaf.is_delegation() {
                 say(Subject::Name(key), Content::Records(&records));
             } else {

@@ -6,7 +6,7 @@
 
 use super::MAX_NAME_BYTES;
 use super::wire::is_within;
-use crate::leaf::Leaf;
+use crate::leaf::{Leaf, Part};
 use crate::nsec3;
 use crate::trie::Key;
 
@@ -26,6 +26,14 @@ pub trait Leaves {
     /// The answer also depends on the [NSEC3 record](crate::Fact::Nsec3) of a leaf that it has read.
     #[inline]
     fn note_nsec3(&self, _hash: &Key) {}
+
+    /// Whether this source has a part of the leaf at `hash`. If not, the answer is SERVFAIL.
+    ///
+    /// Rule: an answer asks before it reads the data of an RRset, or any glue.
+    #[inline]
+    fn has(&self, _hash: &Key, _part: Part<&[u8]>) -> bool {
+        true
+    }
 
     /// The length of the ending of `name` below which the walk to it starts. Unless that is the
     /// origin, the next name down must have a leaf.
@@ -129,6 +137,12 @@ impl<'a, L: Leaves> Lookup<'a, L> {
             (above, reached_bytes) = (Some(entry), next_closer.len());
         }
         above.or_else(|| self.apex()).map(Found::Name)
+    }
+
+    /// See [`Leaves::has`].
+    #[inline]
+    pub fn need(&self, hash: &Key, part: Part<&[u8]>) -> Option<()> {
+        self.leaves.has(hash, part).then_some(())
     }
 
     pub fn apex(&self) -> Option<Entry<'a>> {

@@ -12,7 +12,7 @@ use super::reply::{Reply, Section, Shows};
 use super::wire::{is_within, name_at};
 use crate::draft::SERIAL_FROM_END_BYTES;
 use crate::key::ZoneKey;
-use crate::leaf::{Leaf, Node, Rrset, RrsetView, Signatures, label_count};
+use crate::leaf::{Leaf, Node, Part, Rrset, RrsetView, Signatures, label_count};
 use crate::seal::{SEAL_LABEL, SEAL_TTL_S, Seal};
 use crate::{KeyId, Name, SignedSerial, nsec3};
 
@@ -154,6 +154,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
                 Some(())
             }
             Some(rrset) => {
+                self.lookup.need(entry.hash, Part::Rrset(rrset.rtype))?;
                 self.put_rrset(Section::Answer, name, &rrset, rrset.ttl);
                 self.put_addresses(&rrset, None)
             }
@@ -187,19 +188,21 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// RFC 4035 §3.1.4, RFC 5155 §7.2.7.
     fn referral(&mut self, cut: Entry<'a>) -> Option<()> {
         let (name, ns) = (cut.leaf.name(), cut.leaf.rrset(Rtype::NS)?);
+        self.lookup.need(cut.hash, Part::Rrset(Rtype::NS))?;
         self.put_rrset(Section::Authority, name, &ns, ns.ttl);
         if self.dnssec {
             match cut.leaf.rrset(Rtype::DS) {
-                Some(ds) => self.put_rrset(Section::Authority, name, &ds, ds.ttl),
+                Some(ds) => {
+                    self.lookup.need(cut.hash, Part::Rrset(Rtype::DS))?;
+                    self.put_rrset(Section::Authority, name, &ds, ds.ttl);
+                }
                 None => self.put_nsec3(&cut, self.soa()?.1),
             }
         }
         // All glue below the cut, or else TC (RFC 9471 §3.1).
-        if cut.leaf.glue().next().is_some() {
-            for host in ns.rdatas() {
-                self.put_glue(&cut.leaf, host, Rtype::A);
-                self.put_glue(&cut.leaf, host, Rtype::AAAA);
-            }
+        for host in ns.rdatas().filter(|host| host.ends_with(name) && is_within(host, name)) {
+            self.put_glue(&cut, host, Rtype::A)?;
+            self.put_glue(&cut, host, Rtype::AAAA)?;
         }
         self.put_addresses(&ns, Some(name))
     }
@@ -220,22 +223,23 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
                 && !hosts().take(i).any(|earlier| earlier == host);
             if wanted && self.reply.fits() && self.lookup.leaves.has_room_for_host(i) {
                 let found = self.lookup.find(host, None)?;
-                self.put_address(&found, host, Rtype::A);
-                self.put_address(&found, host, Rtype::AAAA);
+                self.put_address(&found, host, Rtype::A)?;
+                self.put_address(&found, host, Rtype::AAAA)?;
             }
         }
         Some(())
     }
 
-    fn put_address(&mut self, found: &Found<'a>, host: &'a [u8], rtype: Rtype) {
+    fn put_address(&mut self, found: &Found<'a>, host: &'a [u8], rtype: Rtype) -> Option<()> {
         let (before, had_expired) = (self.reply.checkpoint(), self.has_expired);
         match found {
             Found::Name(entry) => {
                 if let Some(rrset) = entry.leaf.rrset(rtype) {
+                    self.lookup.need(entry.hash, Part::Rrset(rtype))?;
                     self.put_rrset(Section::Additional, host, &rrset, rrset.ttl);
                 }
             }
-            Found::Cut(cut) => self.put_glue(&cut.leaf, host, rtype),
+            Found::Cut(cut) => self.put_glue(cut, host, rtype)?,
             Found::Nothing { .. } => {}
         }
         // Addresses are optional, so one that has expired is only left out.
@@ -243,6 +247,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
             self.reply.rewind(before);
             self.has_expired = had_expired;
         }
+        Some(())
     }
 
     /// The SOA, and the TTL of denials.
@@ -264,6 +269,7 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
     /// Returns the TTL that it used.
     fn put_negative_soa(&mut self) -> Option<u32> {
         let (soa, ttl) = self.begin_denial()?;
+        self.lookup.need(&self.lookup.apex.hash, Part::Rrset(Rtype::SOA))?;
         if !self.reply.withholds_serial {
             self.put_rrset(Section::Authority, self.lookup.origin, &soa, ttl);
         } else if let Some(other) = self.reply.other_soa.filter(|it| it.is_valid_at(self.now_s)) {
@@ -341,12 +347,14 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
         self.reply.count(section);
     }
 
-    fn put_glue(&mut self, delegation: &Leaf<'a>, host: &'a [u8], rtype: Rtype) {
-        for glue in delegation.glue().filter(|glue| glue.rtype == rtype && glue.name == host) {
+    fn put_glue(&mut self, cut: &Entry<'a>, host: &'a [u8], rtype: Rtype) -> Option<()> {
+        self.lookup.need(cut.hash, Part::Glue(host))?;
+        for glue in cut.leaf.glue().filter(|glue| glue.rtype == rtype && glue.name == host) {
             self.reply.wire.put_name(host);
             self.reply.wire.put_fields(rtype, glue.ttl, |wire| wire.put(glue.rdata));
             self.reply.count(Section::Additional);
         }
+        Some(())
     }
 
     fn put_nsec3(&mut self, entry: &Entry<'a>, ttl: u32) {

@@ -15,10 +15,14 @@
 //! ```
 //!
 //! A leaf comes from [`Node::encode`] or from under a verified root, never straight from a
-//! stranger. So reading one does not check it, and panics if it is cut short.
+//! stranger. So reading one does not check it, and panics if it is cut short. Only
+//! [`Leaf::checked`] takes any bytes.
 
 pub(crate) mod edit;
+pub(crate) mod hash;
+pub(crate) mod hosts;
 mod node;
+mod salt;
 mod signatures;
 mod view;
 
@@ -27,8 +31,8 @@ use bytes::Bytes;
 use domain::base::Rtype;
 
 pub use self::node::{Node, Rrset, Signer};
+pub use self::salt::Salt;
 pub use self::signatures::{MAX_SIGNING_KEYS, Signatures};
-pub(crate) use self::view::alleged_soa;
 pub use self::view::{Glue, Leaf, RrsetView};
 use crate::Name;
 
@@ -55,6 +59,34 @@ pub struct Owner(pub u32);
 impl Owner {
     /// The owner of every name that is not a registrar's delegation.
     pub const REGISTRY: Owner = Owner(0);
+}
+
+/// A part of a leaf that a proof shows only if its answer reads it. `H` is a name in wire form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part<H> {
+    /// The name and flags, the type, TTL and signature of each RRset, and the numbers of an SOA.
+    Name,
+    /// The data of one RRset.
+    Rrset(Rtype),
+    /// The addresses of one host, or that it has none.
+    Glue(H),
+}
+
+impl<H> Part<H> {
+    pub(crate) fn map<'a, T>(&'a self, change: impl FnOnce(&'a H) -> T) -> Part<T> {
+        match self {
+            Part::Name => Part::Name,
+            Part::Rrset(rtype) => Part::Rrset(*rtype),
+            Part::Glue(host) => Part::Glue(change(host)),
+        }
+    }
+
+    pub(crate) fn host(&self) -> Option<H>
+    where
+        H: Copy,
+    {
+        if let Part::Glue(host) = self { Some(*host) } else { None }
+    }
 }
 
 /// One record of class IN.

@@ -102,7 +102,7 @@ impl<B: AsRef<[u8]>> Signatures<B> {
     }
 
     #[inline]
-    pub(super) fn encoded(&self) -> &[u8] {
+    pub(crate) fn encoded(&self) -> &[u8] {
         let bytes = self.0.as_ref();
         &bytes[..length(bytes).expect("checked when they were made")]
     }

@@ -5,9 +5,13 @@ use domain::base::Rtype;
 use super::{FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Owner, Signatures};
 use crate::trie::Key;
 
+/// The five numbers that end the data of an SOA.
+pub(super) const SOA_NUMBERS_BYTES: usize = 20;
+
 /// A view of an encoded leaf. Nothing here allocates.
 #[derive(Clone, Copy, Debug)]
 pub struct Leaf<'a> {
+    value: &'a [u8],
     flags: u8,
     owner: Owner,
     children: u32,
@@ -26,6 +30,8 @@ pub struct RrsetView<'a> {
     /// In seconds.
     pub ttl: u32,
     signature: Option<Signatures<&'a [u8]>>,
+    /// Its type, TTL and signature, as encoded.
+    head: &'a [u8],
     rdatas: Cursor<'a>,
 }
 
@@ -40,6 +46,7 @@ pub struct Glue<'a> {
     pub ttl: u32,
     /// The address.
     pub rdata: &'a [u8],
+    pub(crate) encoded: &'a [u8],
 }
 
 impl<'a> Leaf<'a> {
@@ -48,6 +55,7 @@ impl<'a> Leaf<'a> {
     pub fn new(value: &'a [u8]) -> Self {
         let mut cursor = Cursor(value);
         Leaf {
+            value,
             flags: cursor.u8(),
             owner: Owner(cursor.u32()),
             children: cursor.u32(),
@@ -57,6 +65,51 @@ impl<'a> Leaf<'a> {
             rrset_count: cursor.u16(),
             body: cursor,
         }
+    }
+
+    /// Views any bytes, if they follow the grammar to their end.
+    #[inline]
+    pub fn checked(value: &'a [u8]) -> Option<Self> {
+        /// Reads a count of `WIDTH` bytes, and so many bytes.
+        fn counted<'a, const WIDTH: usize>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+            let count = rest.split_off(..WIDTH)?.iter().fold(0, |n, it| n << 8 | usize::from(*it));
+            rest.split_off(..count)
+        }
+        let rest = &mut { value };
+        let _flags_owner_and_children = rest.split_off(..9)?;
+        let _name = counted::<1>(rest)?;
+        let _next = counted::<2>(rest)?.get(..size_of::<Key>())?;
+        let _link_signature = Signatures::split_off(rest)?;
+        for _ in 0..Cursor(rest.split_off(..2)?).u16() {
+            let is_soa = Cursor(rest.split_off(..6)?).u16() == Rtype::SOA.to_int();
+            let (_signature, mut rdatas) = (Signatures::split_off(rest)?, counted::<4>(rest)?);
+            (!is_soa || rdatas.len() > SOA_NUMBERS_BYTES).then_some(())?;
+            while !rdatas.is_empty() {
+                counted::<2>(&mut rdatas)?;
+            }
+        }
+        while !rest.is_empty() {
+            let _glue = (counted::<1>(rest)?, rest.split_off(..6)?, counted::<2>(rest)?);
+        }
+        Some(Self::new(value))
+    }
+
+    /// The value that it views.
+    pub(crate) fn bytes(&self) -> &'a [u8] {
+        self.value
+    }
+
+    pub(crate) fn flags(&self) -> u8 {
+        self.flags
+    }
+
+    pub(crate) fn rrset_count(&self) -> u16 {
+        self.rrset_count
+    }
+
+    /// The link and its signature, as encoded.
+    pub(crate) fn encoded_nsec3(&self) -> &'a [u8] {
+        &self.value[10 + self.name.len()..self.value.len() - self.body.0.len() - size_of::<u16>()]
     }
 
     /// The name, in wire form and lower case.
@@ -96,14 +149,22 @@ impl<'a> Leaf<'a> {
             return value;
         }
         let leaf = Leaf::new(value);
-        let (servers, mut rest) = (leaf.rrset(Rtype::NS), Cursor(leaf.encoded_glue()));
+        let mut servers = Vec::from_iter(leaf.rrset(Rtype::NS).iter().flat_map(|it| it.rdatas()));
+        servers.sort_unstable();
+        let mut rest = Cursor(leaf.encoded_glue());
         while !rest.0.is_empty() {
             let (start, host) = (value.len() - rest.0.len(), rest.glue().name);
-            if !servers.is_some_and(|ns| ns.rdatas().any(|server| server == host)) {
+            if servers.binary_search(&host).is_err() {
                 return &value[..start];
             }
         }
         value
+    }
+
+    /// A view of its [provable part](Self::provable_part).
+    #[inline]
+    pub(crate) fn provable(self) -> Self {
+        if Self::is_large(self.value) { Self::new(Self::provable_part(self.value)) } else { self }
     }
 
     /// The next hash of the NSEC3 chain.
@@ -178,65 +239,48 @@ impl<'a> RrsetView<'a> {
         (self.rtype, self.ttl, self.encoded_rdatas())
     }
 
-    pub(super) fn encoded_rdatas(&self) -> &'a [u8] {
+    pub(super) fn encoded_head(&self) -> &'a [u8] {
+        self.head
+    }
+
+    pub(crate) fn encoded_rdatas(&self) -> &'a [u8] {
         self.rdatas.0
     }
-}
-
-/// The encoded rdatas and the signature of the SOA in `value`. Unlike [`Leaf`], it takes any bytes.
-pub(crate) fn alleged_soa(mut value: &[u8]) -> Option<(&[u8], Signatures)> {
-    /// Reads a count of `width` bytes, and so many bytes.
-    fn counted<'a>(rest: &mut &'a [u8], width: usize) -> Option<&'a [u8]> {
-        let count = rest.split_off(..width)?.iter().fold(0, |n, byte| n << 8 | usize::from(*byte));
-        rest.split_off(..count)
-    }
-    let rest = &mut value;
-    let _flags_owner_and_children = rest.split_off(..9)?;
-    let _name_and_link = (counted(rest, 1)?, counted(rest, 2)?);
-    let _link_signature = Signatures::split_off(rest)?;
-    for _ in 0..Cursor(rest.split_off(..2)?).u16() {
-        let rtype = Cursor(rest.split_off(..6)?).u16();
-        let (stored, rdatas) = (Signatures::split_off(rest)?, counted(rest, 4)?);
-        if rtype == Rtype::SOA.to_int() {
-            return Some((rdatas, stored?.owned()));
-        }
-    }
-    None
 }
 
 /// What is left to read. Each method reads one production of the grammar in the parent module.
 /// Answers are compiled in the server's crate, where without `inline` each field would be a call.
 #[derive(Clone, Copy, Debug)]
-struct Cursor<'a>(&'a [u8]);
+pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
     #[inline]
-    fn take(&mut self, length: usize) -> &'a [u8] {
+    pub fn take(&mut self, length: usize) -> &'a [u8] {
         self.0.split_off(..length).expect("our own encoder made this leaf")
     }
 
     #[inline]
-    fn array<const N: usize>(&mut self) -> &'a [u8; N] {
+    pub fn array<const N: usize>(&mut self) -> &'a [u8; N] {
         self.take(N).try_into().expect("N bytes were taken")
     }
 
     #[inline]
-    fn u8(&mut self) -> u8 {
+    pub fn u8(&mut self) -> u8 {
         self.take(1)[0]
     }
 
     #[inline]
-    fn u16(&mut self) -> u16 {
+    pub fn u16(&mut self) -> u16 {
         u16::from_be_bytes(*self.array())
     }
 
     #[inline]
-    fn u32(&mut self) -> u32 {
+    pub fn u32(&mut self) -> u32 {
         u32::from_be_bytes(*self.array())
     }
 
     #[inline]
-    fn name(&mut self) -> &'a [u8] {
+    pub fn name(&mut self) -> &'a [u8] {
         let length = self.u8();
         self.take(length.into())
     }
@@ -248,20 +292,23 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline]
-    fn signature(&mut self) -> Option<Signatures<&'a [u8]>> {
+    pub fn signature(&mut self) -> Option<Signatures<&'a [u8]>> {
         Signatures::split_off(&mut self.0).expect("our own encoder made this leaf")
     }
 
     #[inline]
     fn rrset(&mut self) -> RrsetView<'a> {
+        let start = self.0;
         let (rtype, ttl, signature) = (Rtype::from_int(self.u16()), self.u32(), self.signature());
-        let length = self.u32();
-        RrsetView { rtype, ttl, signature, rdatas: Cursor(self.take(length as usize)) }
+        let (head, length) = (&start[..start.len() - self.0.len()], self.u32());
+        RrsetView { rtype, ttl, signature, head, rdatas: Cursor(self.take(length as usize)) }
     }
 
     #[inline]
     fn glue(&mut self) -> Glue<'a> {
+        let start = self.0;
         let (name, rtype, ttl) = (self.name(), Rtype::from_int(self.u16()), self.u32());
-        Glue { name, rtype, ttl, rdata: self.rdata() }
+        let rdata = self.rdata();
+        Glue { name, rtype, ttl, rdata, encoded: &start[..start.len() - self.0.len()] }
     }
 }

@@ -6,18 +6,22 @@
 //!    check them against the zone key alone.
 //! 4. [`Proven::answer`] builds the answer, with the code that a replica would have used.
 //!
+//! In a salted zone a proof shows only those parts of its leaves that the answer reads. Whole leaves
+//! are shown only by a cluster that has not yet been raised to level 9.
+//!
 //! A proof shows what a version held, and not that it is the newest. For that a client compares
 //! [`Proven::digest`] with the [`Attestation`] of other sites. `docs/proofs.md` has the format.
 
 mod abridged;
 mod reading;
+mod redacted;
 mod size;
 mod verify;
 mod wire;
 
 pub use self::reading::Reading;
 pub use self::size::{Unprovable, check_large_delegation, check_size};
-pub use self::verify::{Proven, Verifier};
+pub use self::verify::{Proven, Told, Verifier};
 pub use self::wire::{
     Ask, Attestation, Body, Evidence, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof, ProvenLeaf, Wants,
 };

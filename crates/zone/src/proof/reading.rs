@@ -7,17 +7,39 @@ use std::cell::{Cell, RefCell};
 use std::sync::LazyLock;
 
 use blake3::hazmat::{HasherExt, hash_derive_key_context};
+use domain::base::Rtype;
 
 use super::abridged::abridge;
+use super::redacted::{self, Redacted};
 use super::size::{PATH_BYTES, ROOM_FOR_HOSTS_BYTES};
 use super::{Proof, ProvenLeaf, VotingKey};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::draft::records_in;
+use crate::leaf::{Part, hash::rounded_bytes};
 use crate::trie::{Hash, Key};
 use crate::{Fact, Leaf, Snapshot};
 
 /// A denial makes fewer lookups than this, repeats included.
 const USUAL_READS: usize = 12;
+
+/// Leaves of which a reading can be made: those of a version, or those of a proof.
+pub(super) trait Source: Leaves {
+    /// Whether their proofs are [redacted](super::redacted).
+    fn is_salted(&self) -> bool;
+
+    /// If so, the [rounded length](rounded_bytes) of a leaf that it has given.
+    fn rounded_bytes(&self, key: &Key, value: &[u8]) -> usize;
+}
+
+impl Source for Snapshot {
+    fn is_salted(&self) -> bool {
+        self.trie().salt().is_some()
+    }
+
+    fn rounded_bytes(&self, _: &Key, value: &[u8]) -> usize {
+        rounded_bytes(value)
+    }
+}
 
 /// The leaves behind the answer to one query, as it would be given over TCP. An answer that has
 /// less room reads no others.
@@ -26,6 +48,8 @@ pub struct Reading<'a> {
     leaves: Vec<(&'a Key, &'a [u8])>,
     /// In order, and each once.
     facts: Vec<Fact>,
+    /// The same for the parts that it reads. None unless the zone is salted.
+    parts: Option<Vec<(Key, Part<Vec<u8>>)>>,
     shows: Shows,
     /// That of a denial, if the digest covers it.
     serial: Option<u32>,
@@ -35,7 +59,15 @@ pub struct Reading<'a> {
 
 impl<'a> Reading<'a> {
     /// Answers `query` and notes what that reads. None if `leaves` lacks something.
-    pub fn of(answerer: &Answerer, leaves: &'a impl Leaves, query: &Query) -> Option<Reading<'a>> {
+    pub fn of(answerer: &Answerer, leaves: &'a Snapshot, query: &Query) -> Option<Reading<'a>> {
+        Self::of_source(answerer, leaves, query)
+    }
+
+    pub(super) fn of_source(
+        answerer: &Answerer,
+        leaves: &'a impl Source,
+        query: &Query,
+    ) -> Option<Reading<'a>> {
         Self::within(ROOM_FOR_HOSTS_BYTES, answerer, leaves, query)
     }
 
@@ -44,7 +76,7 @@ impl<'a> Reading<'a> {
     pub fn with_all_hosts(
         &self,
         answerer: &Answerer,
-        leaves: &'a impl Leaves,
+        leaves: &'a Snapshot,
         query: &Query,
     ) -> Option<Reading<'a>> {
         (self.hosts < usize::MAX).then(|| Self::within(usize::MAX, answerer, leaves, query))?
@@ -53,13 +85,14 @@ impl<'a> Reading<'a> {
     fn within(
         room_bytes: usize,
         answerer: &Answerer,
-        leaves: &'a impl Leaves,
+        leaves: &'a impl Source,
         query: &Query,
     ) -> Option<Reading<'a>> {
         let (read, facts) =
             (Vec::with_capacity(USUAL_READS).into(), Vec::with_capacity(USUAL_READS).into());
         let (lacked, hosts) = (Cell::default(), Cell::new(usize::MAX));
-        let recorder = Recorder { leaves, read, facts, lacked, room_bytes, hosts };
+        let parts = leaves.is_salted().then(|| Vec::with_capacity(USUAL_READS).into());
+        let recorder = Recorder { leaves, read, facts, parts, lacked, room_bytes, hosts };
         let mut reply = Reply::unwritten(query);
         answerer.answer(&recorder, &mut reply);
         let shows = reply.shows();
@@ -69,9 +102,14 @@ impl<'a> Reading<'a> {
         let mut facts = recorder.facts.into_inner();
         facts.sort_unstable();
         facts.dedup();
+        let parts = recorder.parts.map(RefCell::into_inner).map(|mut parts| {
+            parts.sort_unstable();
+            parts.dedup();
+            parts
+        });
         let hosts = recorder.hosts.get();
         let serial = answerer.inexact_serial().filter(|_| shows == Shows::Denial);
-        (!recorder.lacked.get()).then_some(Reading { leaves, facts, shows, serial, hosts })
+        (!recorder.lacked.get()).then_some(Reading { leaves, facts, parts, shows, serial, hosts })
     }
 
     /// What the answer says of the zone.
@@ -84,13 +122,19 @@ impl<'a> Reading<'a> {
         self.shows
     }
 
-    /// The length of the leaves, which a proof of them exceeds.
+    /// The parts that it reads of the leaf at `key`, if the zone is salted.
+    fn parts_of(&self, key: &Key) -> Option<Vec<Part<&[u8]>>> {
+        let own = self.parts.as_ref()?.iter().filter(|(of, _)| of == key);
+        Some(own.map(|(_, part)| part.map(Vec::as_slice)).collect())
+    }
+
+    /// The length of the leaves.
     pub fn size_bytes(&self) -> usize {
         self.leaves.iter().map(|(_, value)| value.len()).sum()
     }
 
-    /// The hash of the facts. It changes exactly when one of them is [touched](crate::touched), and
-    /// so not with the serial or a renewed signature. Glue that no proof shows does not count.
+    /// The hash of the facts. It changes only when one of them is [touched](crate::touched), and
+    /// so not with the serial or a renewed signature. What the proof hides does not count.
     ///
     /// In a version that is not exact, a denial's digest covers its serial too. Sites that are some
     /// versions apart then still agree on all that it says.
@@ -108,7 +152,10 @@ impl<'a> Reading<'a> {
             };
             match (fact, found.ok().map(|at| self.leaves[at].1)) {
                 (_, None) => add(0, &[]),
-                (Fact::Records(_), Some(leaf)) => add(1, &records_in(leaf)),
+                (Fact::Records(key), Some(leaf)) => match self.parts_of(key) {
+                    Some(parts) => add(4, &redacted::records_in(leaf, &parts)),
+                    None => add(1, &records_in(leaf)),
+                },
                 (Fact::Nsec3(_), Some(leaf)) => add(2, Leaf::new(leaf).link()),
             }
         }
@@ -128,7 +175,10 @@ impl<'a> Reading<'a> {
     pub fn prove(&self, snapshot: &Snapshot, books: Hash, roster: &[VotingKey]) -> Option<Proof> {
         let leaves = self.leaves.iter().map(|&(key, value)| {
             let whole = if Leaf::is_large(value) { snapshot.trie().get(key)? } else { value };
-            let value = abridge(whole).unwrap_or_else(|| whole.to_vec());
+            let value = match snapshot.trie().salt().zip(self.parts_of(key)) {
+                Some((salt, parts)) => Redacted::encode(&salt, key, whole, &parts),
+                None => abridge(whole).unwrap_or_else(|| whole.to_vec()),
+            };
             Some(ProvenLeaf { key: *key, value, path: snapshot.trie().prove(key)? })
         });
         Some(Proof {
@@ -144,12 +194,13 @@ struct Recorder<'a, L> {
     leaves: &'a L,
     read: RefCell<Vec<(&'a Key, &'a [u8])>>,
     facts: RefCell<Vec<Fact>>,
+    parts: Option<RefCell<Vec<(Key, Part<Vec<u8>>)>>>,
     lacked: Cell<bool>,
     room_bytes: usize,
     hosts: Cell<usize>,
 }
 
-impl<L: Leaves> Leaves for Recorder<'_, L> {
+impl<L: Source> Leaves for Recorder<'_, L> {
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
         self.facts.borrow_mut().push(Fact::Records(*hash));
         let found =
@@ -158,7 +209,17 @@ impl<L: Leaves> Leaves for Recorder<'_, L> {
             Some(entry) => self.read.borrow_mut().push(entry),
             None => self.lacked.set(true),
         }
-        found
+        found.filter(|(key, _)| *key != hash || self.has(hash, Part::Name))
+    }
+
+    fn has(&self, hash: &Key, part: Part<&[u8]>) -> bool {
+        let Some(parts) = &self.parts else { return true };
+        parts.borrow_mut().push((*hash, part.map(|host| host.to_vec())));
+        // By the keys a guard tells whether an earlier SOA [fits](crate::SignedSerial::fits).
+        let has = self.leaves.has(hash, part)
+            && (part != Part::Rrset(Rtype::SOA) || self.has(hash, Part::Rrset(Rtype::DNSKEY)));
+        self.lacked.set(self.lacked.get() || !has);
+        has
     }
 
     fn note_nsec3(&self, hash: &Key) {
@@ -173,7 +234,12 @@ impl<L: Leaves> Leaves for Recorder<'_, L> {
         let read = &mut *self.read.borrow_mut();
         read.sort_unstable_by_key(|(key, _)| *key);
         read.dedup_by_key(|(key, _)| *key);
-        let bytes: usize = read.iter().map(|(_, value)| value.len() + PATH_BYTES).sum();
+        let counted_bytes = |key: &Key, value: &[u8]| match &self.parts {
+            None => value.len(),
+            Some(parts) if parts.borrow().iter().all(|(of, _)| of != key) => 0,
+            Some(_) => self.leaves.rounded_bytes(key, value),
+        };
+        let bytes: usize = read.iter().map(|(key, it)| counted_bytes(key, it) + PATH_BYTES).sum();
         if bytes > self.room_bytes {
             self.hosts.set(self.hosts.get().min(index));
         }

@@ -5,9 +5,12 @@ use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
 
+use super::reading::Source;
+use super::redacted::{Known, Redacted};
 use super::{Proof, ProofError, ProvenLeaf, Reading, VotingKey, abridged, roster_digest};
 use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
 use crate::draft::records_in;
+use crate::leaf::{Part, hash::Outline};
 use crate::trie::{Hash, Key};
 use crate::{Fact, Leaf, Name, Seal, ZoneKey, nsec3, seal};
 
@@ -37,29 +40,35 @@ struct Sealed {
 }
 
 impl Sealed {
-    /// Whether it covers this leaf, beside books with that root.
-    fn covers(&self, leaf: &ProvenLeaf, books_root: Hash, [apex, wildcard]: &[Key; 2]) -> bool {
-        let ProvenLeaf { key, value, path } = leaf;
+    /// What `leaf` shows, if this seal covers it beside books with that root.
+    fn open(&self, leaf: ProvenLeaf, books_root: Hash, [apex, wildcard]: &[Key; 2]) -> Option<Opened> {
+        let ProvenLeaf { key, value, path } = &leaf;
+        let redacted = Redacted::decode(value);
         let has_sound_path = || {
-            let zone_root = match abridged::leaf_hash(key, value) {
+            let hash = redacted.as_ref().map(|it| it.leaf_hash(key));
+            let zone_root = match hash.or_else(|| abridged::leaf_hash(key, value)) {
                 Some(hash) => path.root_above(key, hash),
                 None => path.root(key, value),
             };
             let is_sealed = || seal::root(&zone_root, &books_root) == self.seal.claim.root;
             check_once(&self.roots, &[zone_root, books_root], is_sealed)
         };
-        let is_sound = if key == apex {
-            check_once(&self.apex, leaf, has_sound_path)
-        } else if self.wildcard_cover.get() == Some(leaf) {
-            true
-        } else {
-            let is_sound = has_sound_path();
-            if is_sound && leaf.covers(wildcard) {
-                self.wildcard_cover.get_or_init(|| leaf.clone());
-            }
-            is_sound
+        let is_sound = match key == apex {
+            true => check_once(&self.apex, &leaf, has_sound_path),
+            false => self.wildcard_cover.get() == Some(&leaf) || has_sound_path(),
         };
-        is_sound && self.roots.get().is_some_and(|[_, books]| *books == books_root)
+        if !(is_sound && self.roots.get().is_some_and(|[_, books]| *books == books_root)) {
+            return None;
+        }
+        let (value, known) = match redacted {
+            Some(redacted) => redacted.open().map(|(value, known)| (value, Some(known)))?,
+            None => (Leaf::provable_part(value).to_vec(), None),
+        };
+        let opened = Opened { key: *key, value, known };
+        if opened.covers(wildcard) {
+            self.wildcard_cover.get_or_init(|| leaf);
+        }
+        Some(opened)
     }
 }
 
@@ -114,7 +123,7 @@ impl Proof {
     /// Checks that the zone key sealed these leaves, and that the answer to `query` needs no
     /// others. The seal's height, age and expiry are the caller's to judge.
     pub fn verify(self, verifier: &Verifier, query: &Query) -> Result<Proven, ProofError> {
-        let Proof { seal, books_root, roster, mut leaves } = self;
+        let Proof { seal, books_root, roster, leaves } = self;
         let sealed = verifier.check(seal)?;
         let is_its_roster = || roster_digest(&roster) == sealed.seal.claim.roster;
         if !roster.is_empty() && !check_once(&sealed.roster, &roster, is_its_roster) {
@@ -123,14 +132,11 @@ impl Proof {
         if !leaves.is_sorted_by(|a, b| a.key < b.key) {
             return Err(ProofError::Malformed);
         }
-        if !leaves.iter().all(|leaf| sealed.covers(leaf, books_root, &verifier.usual)) {
-            return Err(ProofError::BadPath);
-        }
-        for leaf in &mut leaves {
-            leaf.value.truncate(Leaf::provable_part(&leaf.value).len());
-        }
-        let (books_root, leaves) = ((!leaves.is_empty()).then_some(books_root), Checked(leaves));
-        let reading = Reading::of(&sealed.answerer, &leaves, query).ok_or(ProofError::Omission)?;
+        let books = (!leaves.is_empty()).then_some(books_root);
+        let opened = leaves.into_iter().map(|leaf| sealed.open(leaf, books_root, &verifier.usual));
+        let leaves = Checked(opened.collect::<Option<_>>().ok_or(ProofError::BadPath)?);
+        let reading = Reading::of_source(&sealed.answerer, &leaves, query);
+        let (reading, books_root) = (reading.ok_or(ProofError::Omission)?, books);
         let (digest, shows, hosts) = (reading.digest(), reading.shows(), reading.hosts);
         let is_all_in_digest = reading.is_all_in_digest();
         Ok(Proven { sealed, roster, books_root, leaves, hosts, digest, shows, is_all_in_digest })
@@ -184,21 +190,21 @@ impl Proven {
         self.shows
     }
 
-    /// The leaf of `name`, if the proof has it. That of a denial or of the SOA has the apex.
+    /// The leaf of `name`, if the proof has it. What the proof hides is blank. That of a denial
+    /// or of the SOA has the apex, with its SOA and its keys.
     pub fn leaf(&self, name: &Name) -> Option<&[u8]> {
         let mut values = self.leaves.0.iter().map(|leaf| &leaf.value[..]);
         values.find(|value| Leaf::new(value).name() == name.as_slice())
     }
 
-    /// The hash of each name whose [records](Fact::Records) the answer to `query` tells, and if the name
-    /// exists, a leaf with only those.
-    pub fn records_told(&self, query: &Query) -> Vec<(Key, Option<Bytes>)> {
-        let reading = Reading::of(&self.sealed.answerer, &self.leaves, query);
+    /// The hash of each name whose [records](Fact::Records) the answer to `query` tells, and what it
+    /// tells if the name exists.
+    pub fn records_told(&self, query: &Query) -> Vec<(Key, Option<Told<'_>>)> {
+        let reading = Reading::of_source(&self.sealed.answerer, &self.leaves, query);
         let facts = reading.iter().flat_map(Reading::facts);
         Vec::from_iter(facts.filter_map(|fact| {
             let Fact::Records(key) = *fact else { return None };
-            let leaf = self.leaves.0.iter().find(|leaf| leaf.key == key);
-            Some((key, leaf.map(|leaf| records_in(&leaf.value))))
+            Some((key, self.leaves.get(&key).map(Opened::told)))
         }))
     }
 
@@ -213,6 +219,10 @@ impl Leaves for Proven {
         self.leaves.at_or_covering(hash)
     }
 
+    fn has(&self, hash: &Key, part: Part<&[u8]>) -> bool {
+        self.leaves.has(hash, part)
+    }
+
     fn walk_start(&self, name: &[u8], origin_bytes: usize) -> usize {
         above_deepest_leaf(&self.leaves, name, origin_bytes)
     }
@@ -223,7 +233,23 @@ impl Leaves for Proven {
 }
 
 /// Some leaves of a sealed version, in the order of their keys.
-struct Checked(Vec<ProvenLeaf>);
+struct Checked(Vec<Opened>);
+
+impl Checked {
+    fn get(&self, key: &Key) -> Option<&Opened> {
+        self.0.iter().find(|leaf| leaf.key == *key)
+    }
+}
+
+impl Source for Checked {
+    fn is_salted(&self) -> bool {
+        self.0.iter().any(|leaf| leaf.known.is_some())
+    }
+
+    fn rounded_bytes(&self, key: &Key, _: &[u8]) -> usize {
+        self.get(key).and_then(|leaf| leaf.known.as_ref()).map_or(0, |it| it.rounded_bytes)
+    }
+}
 
 impl Leaves for Checked {
     /// The nearest leaf in hand need not be the nearest in the zone. Its link tells.
@@ -232,10 +258,39 @@ impl Leaves for Checked {
         let leaf = not_above.last().or(self.0.last())?;
         leaf.covers(hash).then_some((&leaf.key, &leaf.value))
     }
+
+    fn has(&self, hash: &Key, part: Part<&[u8]>) -> bool {
+        self.get(hash).is_some_and(|leaf| leaf.known.as_ref().is_none_or(|it| it.has(part)))
+    }
 }
 
-impl ProvenLeaf {
-    /// Whether it is the leaf of `hash`, or denies that. Its path must have been checked.
+/// What a proof tells of a name that exists.
+pub struct Told<'a> {
+    /// What the proof hides is blank.
+    pub leaf: Leaf<'a>,
+    /// They differ between two versions if the name's [records](Fact::Records) do, hidden or not, and
+    /// otherwise only if one version is salted and the other is not.
+    pub records: Bytes,
+}
+
+/// A leaf whose path has been checked.
+struct Opened {
+    key: Key,
+    value: Vec<u8>,
+    /// None if it is whole.
+    known: Option<Known>,
+}
+
+impl Opened {
+    fn told(&self) -> Told<'_> {
+        let records = match self.known.as_ref().and_then(|it| it.outline.as_ref()) {
+            Some(outline) => Outline::new(outline).records().into(),
+            None => records_in(&self.value),
+        };
+        Told { leaf: Leaf::new(&self.value), records }
+    }
+
+    /// Whether it is the leaf of `hash`, or denies that.
     fn covers(&self, hash: &Key) -> bool {
         let (key, next) = (&self.key, &Leaf::new(&self.value).next());
         match key < next {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::hash::Scheme;
 use super::{ENTRY_OVERHEAD_BYTES, Hash, Key, hash};
 
 /// A bucket no larger than this hashes its leaves when they are wanted, for a proof or a change.
@@ -34,10 +35,6 @@ impl<'a> Entry<'a> {
         Entry { key, value, hash: None, mapping: None }
     }
 
-    pub fn leaf_hash(&self) -> Hash {
-        self.hash.copied().unwrap_or_else(|| hash::leaf(self.key, self.value))
-    }
-
     fn offset_in(&self, mapping: &Arc<Mapping>) -> Option<usize> {
         self.mapping.filter(|own| Arc::ptr_eq(own, mapping))?;
         Some(self.value.as_ptr().addr() - mapping.0.as_ptr().addr())
@@ -62,22 +59,27 @@ pub(super) enum Bucket {
 }
 
 impl Bucket {
-    pub fn new(entries: &[Entry]) -> Bucket {
+    pub fn new(entries: &[Entry], scheme: Scheme) -> Bucket {
         let value_bytes: usize = entries.iter().map(|entry| entry.value.len()).sum();
         let size = entries.len() * size_of::<Row>() + value_bytes;
-        Bucket::patched(entries, size).unwrap_or_else(|| Bucket::copied(entries, size))
+        Bucket::patched(entries, size).unwrap_or_else(|| Bucket::copied(entries, size, scheme))
     }
 
-    fn copied(entries: &[Entry], size: usize) -> Bucket {
+    fn copied(entries: &[Entry], size: usize, scheme: Scheme) -> Bucket {
         let keeps_hashes = size > MAX_REHASHED_BYTES;
-        let hashed = if keeps_hashes { entries } else { &[] };
-        let mut bytes = zeros(size + size_of::<Hash>() * hashed.len());
+        let hashes = if keeps_hashes { hash::leaves(entries, scheme) } else { Vec::new() };
+        let mut bytes = zeros(size + size_of_val(&hashes[..]));
         let out = Arc::get_mut(&mut bytes).expect("it is new");
         lay_out(entries.iter().copied(), out);
-        for (place, hash) in out[size..].as_chunks_mut().0.iter_mut().zip(hash::leaves(hashed)) {
-            *place = hash;
-        }
+        out[size..].copy_from_slice(hashes.as_flattened());
         Bucket::Heap { bytes, len: entries.len() as u8, keeps_hashes }
+    }
+
+    /// The same entries, for a trie with another `scheme`.
+    pub fn rehashed(&self, scheme: Scheme) -> Bucket {
+        let Bucket::Heap { keeps_hashes: true, .. } = self else { return self.clone() };
+        let entries = self.entries(0..self.len()).map(|entry| Entry { hash: None, ..entry });
+        Bucket::copied(&Vec::from_iter(entries), self.size_bytes(), scheme)
     }
 
     fn patched(entries: &[Entry], size: usize) -> Option<Bucket> {
@@ -276,10 +278,10 @@ mod tests {
         for (value_bytes, kept_bytes) in [(300, 0), (MAX_REHASHED_BYTES / 2, 64)] {
             let (keys, value) = ([[1; 20], [2; 20]], vec![7; value_bytes]);
             let entries = keys.each_ref().map(|key| Entry::new(key, &value));
-            let bucket = Bucket::new(&entries);
+            let bucket = Bucket::new(&entries, None);
             assert_eq!(bucket.size_bytes(), 2 * (ENTRY_OVERHEAD_BYTES + value_bytes));
             assert_eq!(bucket.as_bytes().len(), bucket.size_bytes() + kept_bytes);
-            assert_eq!(bucket.entry(1).leaf_hash(), hash::leaf(&keys[1], &value));
+            assert_eq!(hash::leaves(&[bucket.entry(1)], None), [hash::leaf(&keys[1], &value)]);
         }
     }
 }

@@ -36,18 +36,18 @@ impl Summary {
     }
 }
 
-fn summarize(span: Span, depth: usize, digests: &mut Vec<u8>) {
-    match depth {
-        0 => digests.extend(&span.hash()[..DIGEST_BYTES]),
-        _ => span.halves().into_iter().for_each(|half| summarize(half, depth - 1, digests)),
-    }
-}
-
 impl Trie {
+    fn summarize(&self, span: Span, depth: usize, digests: &mut Vec<u8>) {
+        match depth {
+            0 => digests.extend(&self.hash(span)[..DIGEST_BYTES]),
+            _ => span.halves().into_iter().for_each(|it| self.summarize(it, depth - 1, digests)),
+        }
+    }
+
     /// Writes an image in which the parts that the receiver `has` are rows without a chunk.
     pub fn write_rest_to(&self, has: &Summary, writer: impl Write) -> io::Result<()> {
         let mut own = Vec::with_capacity(has.0.len());
-        summarize(self.span(Prefix::ALL), (has.0.len() / DIGEST_BYTES).ilog2() as usize, &mut own);
+        self.summarize(self.span(Prefix::ALL), (has.0.len() / DIGEST_BYTES).ilog2() as usize, &mut own);
         let mut rows = Vec::new();
         self.list_rest(Prefix::ALL, [&own, &has.0], &mut rows);
         self.write_rows(&rows, writer)
@@ -58,7 +58,7 @@ impl Trie {
         let span = self.span(prefix);
         let mut pairs = own.chunks(DIGEST_BYTES).zip(theirs.chunks(DIGEST_BYTES));
         if own == theirs {
-            rows.push(Row { prefix, hash: span.hash(), length_bytes: 0 });
+            rows.push(Row { prefix, hash: self.hash(span), length_bytes: 0 });
         } else if !span.has_several() || pairs.all(|(own, theirs)| own != theirs) {
             rows.extend(self.rows(prefix));
         } else {
@@ -106,7 +106,7 @@ impl Download {
     pub fn summary(&self, max_bytes: usize) -> Option<Summary> {
         let depth = self.depth.min((max_bytes / DIGEST_BYTES).checked_ilog2()? as usize);
         let mut digests = Vec::new();
-        summarize(self.held.span(Prefix::ALL), depth, &mut digests);
+        self.held.summarize(self.held.span(Prefix::ALL), depth, &mut digests);
         (!self.held.is_empty()).then_some(Summary(digests))
     }
 
@@ -117,7 +117,7 @@ impl Download {
         mut reader: impl Read,
         is_trusted: impl FnOnce(&Hash) -> bool,
     ) -> Result<Trie, DownloadError> {
-        let rows = image::read_table::<MAX_ROWS>(&mut reader)?;
+        let (salt, rows) = image::read_table::<MAX_ROWS>(&mut reader)?;
         let mut rest = rows.as_slice();
         let root = add_up(Prefix::ALL, &mut rest, &mut |_| {}).filter(|_| rest.is_empty());
         let is_modest = rows.iter().all(|row| row.length_bytes <= CHUNK_BYTES as u64);
@@ -130,8 +130,11 @@ impl Download {
         for row in &rows {
             if row.length_bytes > 0 {
                 let chunk = image::read_chunk(&mut reader, row)?;
-                let part = Subtree::decode(row.prefix, &chunk).ok();
-                self.keep(part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?);
+                let part = Subtree::decode(row.prefix, &chunk, salt).ok();
+                let part = part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?;
+                // Only a sound chunk shows that the salt is genuine.
+                self.held = self.held.with_salt(salt);
+                self.keep(part);
                 self.received_bytes += row.length_bytes;
             }
         }

@@ -14,13 +14,13 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
-    /// What `trie` has under `prefix`.
+    /// What `trie`, which has no salt, has under `prefix`.
     pub fn of(trie: &Trie, prefix: Prefix) -> Self {
         let (key, mut span, mut siblings) = (prefix.first(), trie.span(Prefix::ALL), Vec::new());
         // A lone entry has no inner hashes above it, so the way may end early.
         while siblings.len() < prefix.bits() && span.has_several() {
             let (halves, side) = (span.halves(), usize::from(bit(&key, siblings.len()) == 1));
-            siblings.push(halves[1 - side].hash());
+            siblings.push(trie.hash(halves[1 - side]));
             span = halves[side];
         }
         Self { chunk: trie.chunk(Prefix::new(&key, siblings.len())), siblings }
@@ -29,7 +29,7 @@ impl Excerpt {
     /// Exactly the entries under `prefix` of the trie with this `root`, unless it is false.
     pub fn verify(&self, root: &Hash, prefix: Prefix) -> Option<Trie> {
         let (key, depth) = (prefix.first(), self.siblings.len());
-        let part = Subtree::decode(Prefix::new(&key, depth), &self.chunk).ok()?;
+        let part = Subtree::decode(Prefix::new(&key, depth), &self.chunk, None).ok()?;
         let is_true =
             depth <= prefix.bits() && hash::climb(part.hash(), &key, &self.siblings) == *root;
         is_true.then(|| Trie::default().graft(Trie::default().graft(part).subtree(prefix)))

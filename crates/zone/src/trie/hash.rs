@@ -8,12 +8,16 @@ use septet_simd::hash::{Message, keyed, keyed_each};
 use super::bucket::Entry;
 use super::prefix::bit;
 use super::{Hash, KEY_BITS, Key, Prefix, memo};
+use crate::leaf::{self, Leaf, Salt};
 
 /// The hash of no entries.
 pub const EMPTY_HASH: Hash = [0; 32];
 
 pub(crate) const LEAF_HASH_KEY: &[u8; 32] = b"septet trie format 1: leaf hash.";
 const INNER: &[u8; 32] = b"septet trie format 1: inner hash";
+
+/// How a trie hashes its entries: as leaves of a zone with this salt, or else as plain bytes.
+pub(super) type Scheme<'a> = Option<&'a Salt>;
 
 pub(super) fn leaf(key: &Key, value: &[u8]) -> Hash {
     keyed(LEAF_HASH_KEY, [key, value])
@@ -23,12 +27,30 @@ pub(super) fn inner(left: &Hash, right: &Hash) -> Hash {
     keyed(INNER, [[*left, *right].as_flattened(), &[]])
 }
 
-/// As [`Entry::leaf_hash`], for many at once.
-pub(super) fn leaves(entries: &[Entry]) -> impl Iterator<Item = Hash> {
-    let unknown = entries.iter().filter(|entry| entry.hash.is_none());
-    let messages: Vec<Message> = unknown.map(|entry| [entry.key, entry.value]).collect();
-    let mut hashes = keyed_each(LEAF_HASH_KEY, &messages).into_iter();
-    entries.iter().map_while(move |entry| entry.hash.copied().or_else(|| hashes.next()))
+/// The hash of each entry. One that is no leaf, as in a liar's chunk, is hashed as plain bytes.
+pub(super) fn leaves(entries: &[Entry], scheme: Scheme) -> Vec<Hash> {
+    let unknown = || entries.iter().filter(|entry| entry.hash.is_none());
+    let hashes = match scheme {
+        None => {
+            let messages: Vec<Message> = unknown().map(|entry| [entry.key, entry.value]).collect();
+            keyed_each(LEAF_HASH_KEY, &messages)
+        }
+        Some(salt) => {
+            let mut leaves = Vec::with_capacity(entries.len());
+            leaves.extend(unknown().map_while(|it| Some((it.key, Leaf::checked(it.value)?))));
+            let mut hashes = leaf::hash::each(salt, &leaves);
+            hashes.extend(unknown().skip(leaves.len()).map(|it| match Leaf::checked(it.value) {
+                Some(sound) => leaf::hash::each(salt, &[(it.key, sound)])[0],
+                None => leaf(it.key, it.value),
+            }));
+            hashes
+        }
+    };
+    if hashes.len() == entries.len() {
+        return hashes;
+    }
+    let mut hashes = hashes.into_iter();
+    entries.iter().map_while(|entry| entry.hash.copied().or_else(|| hashes.next())).collect()
 }
 
 /// As [`inner`], for many at once.
@@ -49,7 +71,7 @@ impl Path {
         Path { siblings }
     }
 
-    /// The root that this path leads to. If it is a trie's, then that trie holds this entry.
+    /// The root that this path leads to. If it is that of a trie without a salt, then that trie holds this entry.
     pub fn root(&self, key: &Key, value: &[u8]) -> Hash {
         self.root_above(key, leaf(key, value))
     }

@@ -1,7 +1,7 @@
 //! A whole trie as a stream of bytes, for a disk or an export.
 //!
 //! ```text
-//! "septtrie"  format: u32  rows: u32
+//! "septtrie"  format: u32  in format 2, the salt: 32 bytes  rows: u32
 //! for each chunk:  prefix: 21 bytes  hash: 32 bytes  length: u64
 //! BLAKE3 of all the above
 //! the chunks, in that order
@@ -15,10 +15,11 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::hash::read_at_most;
-use super::{Hash, Prefix, Subtree, Trie};
+use super::{Hash, Prefix, Salt, Subtree, Trie};
 
 const MAGIC: [u8; 8] = *b"septtrie";
-const FORMAT: u32 = 1;
+const PLAIN_FORMAT: u32 = 1;
+const SALTED_FORMAT: u32 = 2;
 pub(super) const CHUNK_BYTES: usize = 256 << 10;
 /// Room for more than 100 GB.
 const MAX_ROWS: usize = 1 << 20;
@@ -42,13 +43,13 @@ impl Trie {
     pub(super) fn rows(&self, within: Prefix) -> impl Iterator<Item = Row> {
         let parts = self.cut(within, CHUNK_BYTES, MAX_ROWS).into_iter();
         parts
-            .map(|(prefix, span)| (prefix, span.hash(), span.size().bytes as u64))
+            .map(|(prefix, span)| (prefix, self.hash(span), span.size().bytes as u64))
             .map(|(prefix, hash, length_bytes)| Row { prefix, hash, length_bytes })
             .filter(|row| row.length_bytes > 0)
     }
 
     pub(super) fn write_rows(&self, rows: &[Row], mut writer: impl Write) -> io::Result<()> {
-        let table = encode_table(rows)?;
+        let table = encode_table(self.salt, rows)?;
         writer.write_all(&table)?;
         writer.write_all(blake3::hash(&table).as_bytes())?;
         let mut with_chunk = rows.iter().filter(|row| row.length_bytes > 0);
@@ -57,9 +58,10 @@ impl Trie {
 
     /// Reads an image and not a byte more, and hashes it anew on all cores.
     pub fn read_from(mut reader: impl Read) -> io::Result<Trie> {
-        let mut trie = Trie::default();
-        for wave in waves(&read_table::<MAX_ROWS>(&mut reader)?) {
-            for (row, subtree) in wave.iter().zip(read_chunks(&mut reader, wave)?) {
+        let (salt, rows) = read_table::<MAX_ROWS>(&mut reader)?;
+        let mut trie = Trie::default().with_salt(salt);
+        for wave in waves(&rows) {
+            for (row, subtree) in wave.iter().zip(read_chunks(&mut reader, wave, salt)?) {
                 let damaged = || invalid(format!("the image's chunk {} is damaged", row.prefix));
                 trie = trie.graft(subtree.ok_or_else(damaged)?);
             }
@@ -68,25 +70,32 @@ impl Trie {
     }
 }
 
-fn encode_table(rows: &[Row]) -> io::Result<Vec<u8>> {
-    borsh::to_vec(&(MAGIC, FORMAT, rows))
+fn encode_table(salt: Option<Salt>, rows: &[Row]) -> io::Result<Vec<u8>> {
+    match salt {
+        None => borsh::to_vec(&(MAGIC, PLAIN_FORMAT, rows)),
+        Some(salt) => borsh::to_vec(&(MAGIC, SALTED_FORMAT, salt, rows)),
+    }
 }
 
-pub(super) fn read_table<const LIMIT: usize>(reader: &mut impl Read) -> io::Result<Vec<Row>> {
+pub(super) fn read_table<const LIMIT: usize>(reader: &mut impl Read) -> io::Result<(Option<Salt>, Vec<Row>)> {
     let (magic, format) = <([u8; 8], u32)>::deserialize_reader(reader)?;
     if magic != MAGIC {
         return Err(invalid("this is not the image of a trie".into()));
     }
-    if format != FORMAT {
-        return Err(invalid(format!(
-            "the image has format {format}, and this program reads {FORMAT}: use the release that wrote it"
-        )));
-    }
+    let salt = match format {
+        PLAIN_FORMAT => None,
+        SALTED_FORMAT => Some(Salt::deserialize_reader(reader)?),
+        _ => {
+            return Err(invalid(format!(
+                "the image has format {format}, and this program reads up to {SALTED_FORMAT}: use the release that wrote it"
+            )));
+        }
+    };
     let rows = read_at_most::<LIMIT, Row>(reader)?;
-    if blake3::hash(&encode_table(&rows)?) != Hash::deserialize_reader(reader)? {
+    if blake3::hash(&encode_table(salt, &rows)?) != Hash::deserialize_reader(reader)? {
         return Err(invalid("the image's table of chunks is damaged".into()));
     }
-    Ok(rows)
+    Ok((salt, rows))
 }
 
 /// Groups the rows so that no group but for its last chunk exceeds `READ_AHEAD_BYTES`.
@@ -99,13 +108,13 @@ fn waves(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
 }
 
 /// Reads on this thread while others decode. A chunk that is unsound is `None`.
-fn read_chunks(reader: &mut impl Read, rows: &[Row]) -> io::Result<Vec<Option<Subtree>>> {
+fn read_chunks(reader: &mut impl Read, rows: &[Row], salt: Option<Salt>) -> io::Result<Vec<Option<Subtree>>> {
     let mut subtrees = vec![None; rows.len()];
     rayon::in_place_scope(|scope| {
         for (row, subtree) in rows.iter().zip(&mut subtrees) {
             let chunk = read_chunk(reader, row)?;
             scope.spawn(move |_| {
-                let decoded = Subtree::decode(row.prefix, &chunk).ok();
+                let decoded = Subtree::decode(row.prefix, &chunk, salt).ok();
                 *subtree = decoded.filter(|subtree| subtree.hash() == row.hash);
             });
         }

@@ -20,6 +20,9 @@
 //!
 //! and the root is the hash of the empty prefix. The two BLAKE3 keys keep a leaf from passing for
 //! an inner node. Whoever grinds keys can make a path longer, but never longer than 160 steps.
+//!
+//! A zone's trie has a [`Salt`] from level 9 on. The hash of one entry is then that of a
+//! [leaf in parts](crate::leaf), so that a proof need not show all of it.
 
 mod bucket;
 mod diff;
@@ -45,12 +48,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::leaf::Salt;
+
 pub use download::{Download, DownloadError, Summary};
 pub use excerpt::Excerpt;
 pub use hash::{EMPTY_HASH, Path};
 pub(crate) use hash::{LEAF_HASH_KEY, read_at_most};
 pub use iter::Iter;
 pub use memo::remember_hashes;
+use hash::Scheme;
 use node::{Change, Tree};
 pub use overlay::Overlay;
 pub use prefetch::PREFETCH_KEYS;
@@ -77,14 +83,35 @@ const BUILD_BATCH_ENTRIES: usize = 1 << 16;
 #[derive(Clone, Default)]
 pub struct Trie {
     tree: Tree,
+    salt: Option<Salt>,
     catalog: Arc<Catalog>,
     /// It has moved into the segments that were added to the catalog before this number.
     moves: u64,
 }
 
 impl Trie {
-    fn of(tree: Tree) -> Trie {
-        Trie { tree, ..Trie::default() }
+    fn of(tree: Tree, salt: Option<Salt>) -> Trie {
+        Trie { tree, salt, ..Trie::default() }
+    }
+
+    /// That of its hashes, and of all versions that are made from it.
+    pub fn salt(&self) -> Option<Salt> {
+        self.salt
+    }
+
+    fn scheme(&self) -> Scheme<'_> {
+        self.salt.as_ref()
+    }
+
+    /// The same entries. Unless that is its `salt` already, it hashes them all anew on all cores.
+    /// They stay where they lie, but the result lists none of the segments that they lie in.
+    #[must_use]
+    pub fn with_salt(&self, salt: Option<Salt>) -> Trie {
+        if salt == self.salt {
+            return self.clone();
+        }
+        let tree = Tree::of(self.tree.node.rehashed(0, salt.as_ref()), 0, salt.as_ref());
+        Trie { tree, salt, ..self.clone() }
     }
 
     /// Builds a trie on all cores. Entries out of order are only slower, and the last of equal
@@ -95,13 +122,13 @@ impl Trie {
         loop {
             let batch: Vec<(Key, V)> = entries.by_ref().take(BUILD_BATCH_ENTRIES).collect();
             if batch.is_empty() {
-                return Trie::of(tree);
+                return Trie::of(tree, None);
             }
             let mut changes: Vec<Change> =
                 batch.iter().rev().map(|(key, value)| (key, Some(value.as_ref()))).collect();
             changes.sort_by_key(|change| change.0);
             changes.dedup_by_key(|change| change.0);
-            tree = Tree::of(tree.node.apply(0, &changes), 0);
+            tree = Tree::of(tree.node.apply(0, &changes, None), 0, None);
         }
     }
 
@@ -114,7 +141,7 @@ impl Trie {
     fn changed(self, changes: &Changes) -> Trie {
         let changes: Vec<Change> =
             changes.iter().map(|(key, value)| (key, value.as_deref())).collect();
-        Trie { tree: self.tree.apply(&changes), ..self }
+        Trie { tree: self.tree.apply(&changes, self.scheme()), ..self }
     }
 
     /// The value of `key`.
@@ -169,7 +196,7 @@ impl Trie {
 
     /// The hash of the entries under `prefix`.
     pub fn hash_of(&self, prefix: Prefix) -> Hash {
-        self.span(prefix).hash()
+        self.hash(self.span(prefix))
     }
 
     /// The proof that `key` has its value, or `None` if it has none.
@@ -183,7 +210,7 @@ impl Trie {
             siblings.push(halves[1 - side]);
             span = halves[side];
         }
-        Some(Path::new(rehash::spans(&siblings)))
+        Some(Path::new(rehash::spans(&siblings, self.scheme())))
     }
 
     /// The proof of [`Self::hash_of`] a prefix whose parent has several entries.
@@ -192,7 +219,7 @@ impl Trie {
         let sibling = |depth| {
             let (side, halves) = (prefix::bit(&prefix.first(), depth), span.halves());
             span = halves[side];
-            halves[1 - side].hash()
+            self.hash(halves[1 - side])
         };
         Path::new((0..prefix.bits()).map(sibling).collect())
     }
@@ -200,6 +227,10 @@ impl Trie {
     /// Whether more than one entry lies under `prefix`.
     pub fn has_several(&self, prefix: Prefix) -> bool {
         self.span(prefix).has_several()
+    }
+
+    fn hash(&self, span: Span) -> Hash {
+        rehash::span(span, self.scheme())
     }
 
     fn span(&self, prefix: Prefix) -> Span<'_> {

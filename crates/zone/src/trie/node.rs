@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 
 use super::bucket::{Bucket, Entry, as_numbers};
+use super::hash::Scheme;
 use super::prefetch::PREFETCH_CHANGES;
 use super::{EMPTY_HASH, ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, rehash};
 
@@ -136,32 +137,49 @@ impl Node {
     }
 
     /// The result has stale hashes, until [`Tree::of`] takes it.
-    pub fn apply(&self, depth: usize, changes: &[Change]) -> Node {
+    pub fn apply(&self, depth: usize, changes: &[Change], scheme: Scheme) -> Node {
         let Node::Branch(branch) = self else {
-            return Node::build(depth, &merge(self.entries(), changes));
+            return Node::build(depth, &merge(self.entries(), changes), scheme);
         };
         let apply = |slot: usize, group: &[Change]| {
             let (child, depth) = (&branch.children[slot], depth + STRIDE_BITS);
             if changes.len() > PREFETCH_CHANGES {
                 child.prefetch_for_copying(depth, group);
             }
-            child.apply(depth, group)
+            child.apply(depth, group, scheme)
         };
-        branch.with(depth, per_slot(changes, depth, |change| change.0, apply))
+        branch.with(depth, per_slot(changes, depth, scheme, |change| change.0, apply), scheme)
     }
 
     /// `entries` are sorted, distinct, and agree in their first `depth` bits. The result has stale
     /// hashes too.
-    pub fn build(depth: usize, entries: &[Entry]) -> Node {
+    pub fn build(depth: usize, entries: &[Entry], scheme: Scheme) -> Node {
         if entries.is_empty() {
             return Node::Empty;
         }
         let few = entries.len() <= MAX_BUCKET_ENTRIES;
         if few && entries.iter().map(Size::of_entry).sum::<Size>().fits_bucket() {
-            return Node::Bucket(Bucket::new(entries));
+            return Node::Bucket(Bucket::new(entries, scheme));
         }
-        let build = |_, entries: &_| Node::build(depth + STRIDE_BITS, entries);
-        Branch::EMPTY.with(depth, per_slot(entries, depth, |entry| entry.key, build))
+        let build = |_, entries: &_| Node::build(depth + STRIDE_BITS, entries, scheme);
+        Branch::EMPTY.with(depth, per_slot(entries, depth, scheme, |it| it.key, build), scheme)
+    }
+
+    /// The same entries under another `scheme`, hashed on all cores.
+    pub fn rehashed(&self, depth: usize, scheme: Scheme) -> Node {
+        let branch = match self {
+            Node::Empty => return Node::Empty,
+            Node::Bucket(bucket) => return Node::Bucket(bucket.rehashed(scheme)),
+            Node::Branch(branch) => branch,
+        };
+        let child = |at: usize| (at, branch.children[at].rehashed(depth + STRIDE_BITS, scheme));
+        let children: Vec<_> = match branch.size.entries >= MIN_PARALLEL_ENTRIES {
+            true => (0..FAN_OUT).into_par_iter().map(child).collect(),
+            false => (0..FAN_OUT).map(child).collect(),
+        };
+        let mut node = Branch::EMPTY.with(depth, children, scheme);
+        rehash::branch(&mut node, depth, scheme);
+        node
     }
 
     /// The entries of a node that is not a branch.
@@ -180,48 +198,48 @@ impl Node {
     }
 
     /// The child that this node has at `slot`, or would have if it were a branch.
-    fn child(&self, depth: usize, at: usize) -> Tree {
+    fn child(&self, depth: usize, at: usize, scheme: Scheme) -> Tree {
         if let Node::Branch(branch) = self {
             return Tree { node: branch.children[at].clone(), hash: branch.hashes[FAN_OUT + at] };
         }
         let entries: Vec<Entry> = self.entries().filter(|e| slot(e.key, depth) == at).collect();
-        Tree::of(Node::build(depth + STRIDE_BITS, &entries), depth + STRIDE_BITS)
+        Tree::of(Node::build(depth + STRIDE_BITS, &entries, scheme), depth + STRIDE_BITS, scheme)
     }
 }
 
 impl Tree {
     /// Calculates the stale hashes under `node`.
-    pub fn of(mut node: Node, depth: usize) -> Tree {
-        Tree { hash: rehash::nodes(vec![&mut node], depth)[0], node }
+    pub fn of(mut node: Node, depth: usize, scheme: Scheme) -> Tree {
+        Tree { hash: rehash::nodes(vec![&mut node], depth, scheme)[0], node }
     }
 
-    pub fn apply(&self, changes: &[Change]) -> Tree {
+    pub fn apply(&self, changes: &[Change], scheme: Scheme) -> Tree {
         if changes.is_empty() {
             return self.clone();
         }
         self.node.prefetch_for_copying(0, changes);
-        Tree::of(self.node.apply(0, changes), 0)
+        Tree::of(self.node.apply(0, changes, scheme), 0, scheme)
     }
 
     /// The entries of `donor` under `prefix`, and our own elsewhere.
-    pub fn graft(&self, depth: usize, prefix: Prefix, donor: &Tree) -> Tree {
+    pub fn graft(&self, depth: usize, prefix: Prefix, donor: &Tree, scheme: Scheme) -> Tree {
         if depth >= prefix.bits() || self.hash == donor.hash {
             return donor.clone();
         }
         let first = slot(&prefix.first(), depth);
         let taken = first..first + (1 << (depth + STRIDE_BITS).saturating_sub(prefix.bits()));
         let child = |slot| {
-            let own = self.node.child(depth, slot);
+            let own = self.node.child(depth, slot, scheme);
             if !taken.contains(&slot) {
                 return own.node;
             }
-            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot)).node
+            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot, scheme), scheme).node
         };
         let node = match &self.node {
-            Node::Branch(branch) => branch.with(depth, taken.clone().map(|s| (s, child(s)))),
-            _ => Branch::EMPTY.with(depth, (0..FAN_OUT).map(|s| (s, child(s)))),
+            Node::Branch(branch) => branch.with(depth, taken.clone().map(|s| (s, child(s))), scheme),
+            _ => Branch::EMPTY.with(depth, (0..FAN_OUT).map(|s| (s, child(s))), scheme),
         };
-        Tree::of(node, depth)
+        Tree::of(node, depth, scheme)
     }
 }
 
@@ -249,7 +267,7 @@ impl Branch {
     }
 
     /// A copy with some children replaced, which becomes a bucket if it fits in one.
-    pub fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Node)>) -> Node {
+    pub fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Node)>, scheme: Scheme) -> Node {
         let mut copy = Arc::new(self.clone());
         let branch = Arc::get_mut(&mut copy).expect("it is new");
         for (slot, child) in children {
@@ -262,7 +280,7 @@ impl Branch {
         if branch.size.fits_bucket() {
             // Then so does each child, and none is a branch.
             let entries: Vec<Entry> = branch.children.iter().flat_map(Node::entries).collect();
-            return Node::build(depth, &entries);
+            return Node::build(depth, &entries, scheme);
         }
         Node::Branch(copy)
     }
@@ -272,6 +290,7 @@ impl Branch {
 fn per_slot<T: Sync>(
     mut items: &[T],
     depth: usize,
+    scheme: Scheme,
     key_of: impl Fn(&T) -> &Key,
     make: impl Fn(usize, &[T]) -> Node + Sync,
 ) -> Vec<(usize, Node)> {
@@ -287,7 +306,7 @@ fn per_slot<T: Sync>(
     let make = |(slot, group)| {
         let mut child = make(slot, group);
         if count >= MIN_HASHED_APART_ENTRIES {
-            rehash::branch(&mut child, depth + STRIDE_BITS);
+            rehash::branch(&mut child, depth + STRIDE_BITS, scheme);
         }
         (slot, child)
     };

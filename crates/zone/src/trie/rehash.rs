@@ -5,19 +5,20 @@
 
 use std::sync::Arc;
 
+use super::hash::Scheme;
 use super::node::{Branch, FAN_OUT, Node, STRIDE_BITS};
 use super::span::Span;
 use super::{EMPTY_HASH, Hash, hash};
 
 /// The hashes of nodes at `depth`. No branch under them is stale afterwards.
-pub(super) fn nodes(mut nodes: Vec<&mut Node>, depth: usize) -> Vec<Hash> {
-    branches(nodes.iter_mut().filter_map(|node| stale_branch(node)).collect(), depth);
-    spans(&nodes.iter().map(|node| Span::of(node, depth)).collect::<Vec<_>>())
+pub(super) fn nodes(mut nodes: Vec<&mut Node>, depth: usize, scheme: Scheme) -> Vec<Hash> {
+    branches(nodes.iter_mut().filter_map(|node| stale_branch(node)).collect(), depth, scheme);
+    spans(&nodes.iter().map(|node| Span::of(node, depth)).collect::<Vec<_>>(), scheme)
 }
 
 /// Brings `node` up to date if it is a branch. A bucket's hash is kept by its parent.
-pub(super) fn branch(node: &mut Node, depth: usize) {
-    branches(stale_branch(node).into_iter().collect(), depth);
+pub(super) fn branch(node: &mut Node, depth: usize, scheme: Scheme) {
+    branches(stale_branch(node).into_iter().collect(), depth, scheme);
 }
 
 fn stale_branch(node: &mut Node) -> Option<&mut Branch> {
@@ -34,7 +35,7 @@ fn places(stale: [bool; 2 * FAN_OUT], width: usize) -> impl Iterator<Item = usiz
     (width..2 * width).filter(move |place| stale[*place])
 }
 
-fn branches(mut branches: Vec<&mut Branch>, depth: usize) {
+fn branches(mut branches: Vec<&mut Branch>, depth: usize, scheme: Scheme) {
     if branches.is_empty() {
         return;
     }
@@ -43,7 +44,7 @@ fn branches(mut branches: Vec<&mut Branch>, depth: usize) {
         let all = all.iter_mut().zip(&stale[FAN_OUT..]);
         children.extend(all.filter_map(|(child, is_stale)| is_stale.then_some(child)));
     }
-    let mut hashes = nodes(children, depth + STRIDE_BITS).into_iter();
+    let mut hashes = nodes(children, depth + STRIDE_BITS, scheme).into_iter();
     for branch in &mut branches {
         for (place, hash) in places(branch.stale, FAN_OUT).zip(&mut hashes) {
             branch.hashes[place] = hash;
@@ -72,24 +73,45 @@ fn branches(mut branches: Vec<&mut Branch>, depth: usize) {
     branches.iter_mut().for_each(|branch| branch.stale.fill(false));
 }
 
-/// As [`Span::hash`], for each of `all`.
-pub(super) fn spans(all: &[Span]) -> Vec<Hash> {
-    let (mut leaves, mut halves) =
-        (Vec::with_capacity(all.len()), Vec::with_capacity(2 * all.len()));
-    for span in all {
-        match *span {
-            Span::Entries { .. } if span.has_several() => halves.extend(span.halves()),
-            Span::Entries { bucket, start, .. } => leaves.push(bucket.entry(start)),
-            Span::Empty | Span::Children { .. } => {}
+/// The hash of one span. Branches remember theirs, and those in a bucket come from its leaves'.
+pub(super) fn span(span: Span, scheme: Scheme) -> Hash {
+    match span {
+        Span::Empty => EMPTY_HASH,
+        Span::Entries { .. } => spans(&[span], scheme)[0],
+        Span::Children { branch, place, .. } => branch.hashes[place],
+    }
+}
+
+/// As [`span`], for each of `all`. All their leaves are hashed as one batch.
+pub(super) fn spans(all: &[Span], scheme: Scheme) -> Vec<Hash> {
+    let mut entries = Vec::with_capacity(FAN_OUT * all.len().min(FAN_OUT));
+    let all = Vec::from_iter(all.iter().map(|span| {
+        let first = entries.len();
+        if let Span::Entries { bucket, start, end, .. } = *span {
+            entries.extend(bucket.entries(start..end));
+        }
+        (*span, first)
+    }));
+    let leaves = if entries.is_empty() { Vec::new() } else { hash::leaves(&entries, scheme) };
+    above_leaves(&all, &leaves)
+}
+
+/// Each span comes with the place of its first entry's hash among the `leaves`.
+fn above_leaves(all: &[(Span, usize)], leaves: &[Hash]) -> Vec<Hash> {
+    let mut halves = Vec::with_capacity(2 * all.len());
+    for &(span, first) in all {
+        if matches!(span, Span::Entries { .. }) && span.has_several() {
+            let [left, right] = span.halves();
+            let in_left = if let Span::Entries { start, end, .. } = left { end - start } else { 0 };
+            halves.extend([(left, first), (right, first + in_left)]);
         }
     }
-    let halves = if halves.is_empty() { Vec::new() } else { spans(&halves) };
-    let (mut inners, mut leaves) =
-        (hash::inners(halves.as_chunks().0).into_iter(), hash::leaves(&leaves));
-    let hash = |span: &Span| match span {
-        Span::Entries { .. } if span.has_several() => inners.next(),
-        Span::Entries { .. } => leaves.next(),
-        Span::Empty | Span::Children { .. } => Some(span.hash()),
+    let halves = if halves.is_empty() { Vec::new() } else { above_leaves(&halves, leaves) };
+    let mut inners = hash::inners(halves.as_chunks().0).into_iter();
+    let hash = |&(span, first): &(Span, usize)| match span {
+        Span::Entries { .. } if span.has_several() => inners.next().expect("it was hashed above"),
+        Span::Entries { .. } => leaves[first],
+        Span::Empty | Span::Children { .. } => self::span(span, None),
     };
-    all.iter().map(hash).map(|hash| hash.expect("each was hashed above")).collect()
+    all.iter().map(hash).collect()
 }

@@ -16,8 +16,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bytes::Bytes;
 
 use super::bucket::{Bucket, Mapping};
+use super::hash::Scheme;
 use super::node::{Branch, Change, Node, STRIDE_BITS, Tree, slot};
-use super::{Prefix, Trie, rehash};
+use super::{Prefix, Salt, Trie, rehash};
 
 /// Keys that collide cost a branch for every four bits. Those of a segment may take this many
 /// times its length, where hashed keys take a fifth of it at most.
@@ -40,7 +41,7 @@ pub struct Segment {
 impl Segment {
     /// Checks the layout of `bytes` from anywhere, and hashes them. Its buckets lie in those bytes.
     /// The `name` is the caller's.
-    pub fn decode(name: u64, prefix: Prefix, bytes: Bytes) -> Option<Segment> {
+    pub fn decode(name: u64, prefix: Prefix, bytes: Bytes, salt: Option<Salt>) -> Option<Segment> {
         let (length, mapping) = (bytes.len(), Arc::new(Mapping(bytes)));
         let (mut buckets, mut offset) = (Vec::<Bucket>::new(), 0);
         while offset < length {
@@ -54,7 +55,8 @@ impl Segment {
             buckets.push(bucket);
         }
         let mut branches = FREE_BRANCHES + MAX_BRANCH_RATIO * length / size_of::<Branch>();
-        let entries = Trie::of(Tree::of(assemble(&buckets, 0, &mut branches)?, 0));
+        let node = assemble(&buckets, 0, &mut branches, salt.as_ref())?;
+        let entries = Trie::of(Tree::of(node, 0, salt.as_ref()), salt);
         Some(Segment { name, prefix, entries, mapping: Some(Arc::downgrade(&mapping)) })
     }
 
@@ -85,7 +87,7 @@ impl Segment {
 }
 
 /// The node over sorted `buckets`, if [`Node::build`] would have made just these buckets.
-fn assemble(buckets: &[Bucket], depth: usize, branches_left: &mut usize) -> Option<Node> {
+fn assemble(buckets: &[Bucket], depth: usize, branches_left: &mut usize, scheme: Scheme) -> Option<Node> {
     if let [bucket] = buckets {
         return Some(Node::Bucket(bucket.clone())).filter(|node| node.size().fits_bucket());
     }
@@ -95,12 +97,12 @@ fn assemble(buckets: &[Bucket], depth: usize, branches_left: &mut usize) -> Opti
         return None;
     }
     let child = |group: &[Bucket]| {
-        Some((slot_of(&group[0]), assemble(group, depth + STRIDE_BITS, branches_left)?))
+        Some((slot_of(&group[0]), assemble(group, depth + STRIDE_BITS, branches_left, scheme)?))
     };
     let children: Option<Vec<_>> =
         buckets.chunk_by(|a, b| slot_of(a) == slot_of(b)).map(child).collect();
-    let mut node = Branch::EMPTY.with(depth, children?);
-    rehash::branch(&mut node, depth);
+    let mut node = Branch::EMPTY.with(depth, children?, scheme);
+    rehash::branch(&mut node, depth, scheme);
     matches!(node, Node::Branch(_)).then_some(node)
 }
 
@@ -177,7 +179,7 @@ impl Catalog {
 impl Trie {
     /// Only the entries under `prefix`, in the memory where they are.
     pub fn only(&self, prefix: Prefix) -> Trie {
-        Trie::of(Tree::default().graft(0, prefix, &self.tree))
+        Trie::of(Tree::default().graft(0, prefix, &self.tree, self.scheme()), self.salt)
     }
 
     /// Appends the entries under `prefix` in the layout of a [`Segment`].
@@ -194,12 +196,15 @@ impl Trie {
         write(&part.tree.node, out);
     }
 
-    /// A trie of the entries of `segments`, of which no two overlap.
-    pub fn from_segments(segments: Vec<Arc<Segment>>) -> Trie {
-        let graft = |tree: Tree, it: &Arc<Segment>| tree.graft(0, it.prefix, &it.entries.tree);
+    /// A trie of the entries of `segments`, of which no two overlap. It leaves out any that have
+    /// another salt than the first.
+    pub fn from_segments(mut segments: Vec<Arc<Segment>>) -> Trie {
+        let salt = segments.first().and_then(|it| it.entries.salt);
+        segments.retain(|it| it.entries.salt == salt);
+        let graft = |tree: Tree, it: &Arc<Segment>| tree.graft(0, it.prefix, &it.entries.tree, salt.as_ref());
         let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
         let listed = Listed { count, segments: (0..).zip(segments).collect(), ..Listed::default() };
-        Trie { tree, catalog: Arc::new(Catalog(listed.into())), moves: count }
+        Trie { tree, salt, catalog: Arc::new(Catalog(listed.into())), moves: count }
     }
 
     /// Adds a segment to those of this trie and all its versions, in place of any that it overlaps.
@@ -223,9 +228,11 @@ impl Trie {
         drop(old);
     }
 
-    /// The segments of this trie and all its versions. Each may be older or newer than this one.
+    /// The segments of this trie and all its versions with the same salt. Each may be older or newer
+    /// than this one.
     pub fn segments(&self) -> Vec<Arc<Segment>> {
-        self.catalog.lock().segments.values().cloned().collect()
+        let listed = self.catalog.lock();
+        listed.segments.values().filter(|it| it.entries.salt == self.salt).cloned().collect()
     }
 
     /// Counts this version against the readers' budget, for as long as the result lasts.
@@ -260,15 +267,17 @@ impl Trie {
     /// The same entries, moved into the segments that were added since the last time.
     pub(super) fn moved_into_new_segments(&self) -> Trie {
         let listed = self.catalog.lock();
-        let new = listed.segments.range(self.moves..).take(MAX_MOVES);
+        let new = listed.segments.range(self.moves..);
+        let new = new.filter(|(_, it)| it.entries.salt == self.salt).take(MAX_MOVES);
         let new = Vec::from_iter(new.map(|(number, segment)| (*number, segment.clone())));
         drop(listed);
         let mut trie = self.clone();
         for (number, segment) in new {
             let own = trie.only(segment.prefix);
             let changes = segment.entries.diff(&own).map(|(key, [_, value])| (key, value));
-            let moved = segment.entries.tree.apply(&Vec::<Change>::from_iter(changes));
-            (trie.tree, trie.moves) = (trie.tree.graft(0, segment.prefix, &moved), number + 1);
+            let moved = segment.entries.tree.apply(&Vec::<Change>::from_iter(changes), self.scheme());
+            trie.tree = trie.tree.graft(0, segment.prefix, &moved, self.scheme());
+            trie.moves = number + 1;
         }
         trie
     }

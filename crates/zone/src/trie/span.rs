@@ -3,7 +3,6 @@
 use super::bucket::Bucket;
 use super::node::{Branch, FAN_OUT, Node, STRIDE_BITS, Size};
 use super::prefix::bit;
-use super::{EMPTY_HASH, Hash, hash};
 
 /// The entries under one prefix.
 #[derive(Clone, Copy)]
@@ -70,21 +69,6 @@ impl<'a> Span<'a> {
             Span::Children { branch, place, .. } => {
                 branch.children_at(place).iter().map(Node::size).sum()
             }
-        }
-    }
-
-    /// Branches remember their hashes. Those inside a bucket are computed from its leaves'.
-    pub fn hash(self) -> Hash {
-        match self {
-            Span::Empty => EMPTY_HASH,
-            Span::Entries { bucket, start, .. } if !self.has_several() => {
-                bucket.entry(start).leaf_hash()
-            }
-            Span::Entries { .. } => {
-                let [left, right] = self.halves();
-                hash::inner(&left.hash(), &right.hash())
-            }
-            Span::Children { branch, place, .. } => branch.hashes[place],
         }
     }
 }

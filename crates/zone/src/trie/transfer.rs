@@ -16,7 +16,7 @@ use super::bucket::Entry;
 use super::hash::{self, read_at_most};
 use super::node::{Node, Tree};
 use super::span::Span;
-use super::{Changes, Hash, Key, Prefix, Trie};
+use super::{Changes, Hash, Key, Prefix, Salt, Trie};
 
 /// A prefix cut into parts, each with its hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,11 +105,9 @@ pub struct Subtree {
 impl Subtree {
     /// Decodes and hashes a chunk from anywhere. The caller bounds its length: it takes little more
     /// than that in memory, but up to about 70 times as much if a liar made its keys collide.
-    pub fn decode(prefix: Prefix, chunk: &[u8]) -> Result<Subtree, ChunkError> {
-        Ok(Subtree {
-            prefix,
-            donor: Trie::of(Tree::of(Node::build(0, &entries(prefix, chunk)?), 0)),
-        })
+    pub fn decode(prefix: Prefix, chunk: &[u8], salt: Option<Salt>) -> Result<Subtree, ChunkError> {
+        let node = Node::build(0, &entries(prefix, chunk)?, salt.as_ref());
+        Ok(Subtree { prefix, donor: Trie::of(Tree::of(node, 0, salt.as_ref()), salt) })
     }
 
     /// Whether a source that cuts parts at `chunk_bytes` may have sent `chunk`.
@@ -170,7 +168,7 @@ impl Trie {
         let spans = self.cut(within, chunk_bytes, Outline::MAX_PARTS);
         let parts = spans.into_iter().map(|(prefix, span)| Part {
             prefix,
-            hash: span.hash(),
+            hash: self.hash(span),
             oversized: span.has_several() && span.size().bytes > chunk_bytes,
         });
         Outline { within, parts: parts.collect() }
@@ -257,9 +255,13 @@ impl Trie {
         Subtree { prefix, donor: self.clone() }
     }
 
-    /// Replaces all that is under the subtree's prefix. The cost does not depend on its size.
+    /// Replaces all that is under the subtree's prefix. The cost does not depend on its size, unless
+    /// it has another salt.
     #[must_use]
-    pub fn graft(&self, subtree: Subtree) -> Trie {
-        Trie { tree: self.tree.graft(0, subtree.prefix, &subtree.donor.tree), ..self.clone() }
+    pub fn graft(&self, Subtree { prefix, mut donor }: Subtree) -> Trie {
+        if donor.salt != self.salt {
+            donor = donor.only(prefix).with_salt(self.salt);
+        }
+        Trie { tree: self.tree.graft(0, prefix, &donor.tree, self.scheme()), ..self.clone() }
     }
 }
