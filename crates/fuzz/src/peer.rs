@@ -73,7 +73,7 @@ fn request(request: Request) -> bool {
             let trie = if table == Table::Zone { &state.zone } else { &state.books };
             let (hash, chunk) = (trie.hash_of(prefix), trie.chunk(prefix));
             assert_eq!(chunk.len(), trie.chunk_bytes(prefix));
-            assert_eq!(Subtree::decode(prefix, &chunk).unwrap().hash(), hash);
+            assert_eq!(Subtree::decode(prefix, &chunk, trie.salt()).unwrap().hash(), hash);
             assert!(trie.outline(prefix, CHUNK_BYTES).describes(prefix, &hash));
             true
         }
@@ -127,16 +127,17 @@ pub fn chunk(mut input: &[u8]) -> bool {
     if let Some(it) = decode(input) {
         return outline(&it, prefix, trie);
     }
-    let Ok(subtree) = Subtree::decode(prefix, input) else { return false };
+    let Ok(subtree) = Subtree::decode(prefix, input, trie.salt()) else { return false };
     let is_believed = subtree.hash() == trie.hash_of(prefix);
     assert_eq!(is_believed, input == trie.chunk(prefix));
     let grafted = trie.graft(subtree);
     assert_eq!(grafted.chunk(prefix), input);
     let entries = grafted.iter().map(|(key, value)| (*key, Some(Bytes::copy_from_slice(value))));
-    let rebuilt = Trie::default().apply(&entries.collect());
+    let rebuilt = Trie::default().with_salt(trie.salt()).apply(&entries.collect());
     assert_eq!((grafted.root(), grafted.len()), (rebuilt.root(), rebuilt.len()));
-    for (key, value) in grafted.iter().take(20) {
-        assert_eq!(grafted.prove(key).unwrap().root(key, value), grafted.root());
+    let plain = grafted.with_salt(None);
+    for (key, value) in plain.iter().take(20) {
+        assert_eq!(plain.prove(key).unwrap().root(key, value), plain.root());
     }
     is_believed
 }

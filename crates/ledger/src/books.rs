@@ -106,6 +106,11 @@ pub(crate) const CHAIN_HEAD: Key = key(0xa0);
 pub(crate) const CHAIN_VOLUMES: Key = key(0xa1);
 pub(crate) const CHAIN_DIGESTS: Key = key(0xa2);
 pub(crate) const CHAIN_LINKS: Key = key(0xa3);
+/// That of the zone's hashes, from level 9 on.
+pub(crate) const SALT: Key = key(0xbf);
+/// Secret numbers. Each range of entries that tell of names or owners has one, so no hash beside the
+/// path to a public entry lets a stranger test a guess. The last also keeps [`SALT`] out of excerpts.
+pub(crate) const BLINDS: [Key; 4] = [key(0x5f), key(0x6b), key(0x79), key(0xbe)];
 /// A re-founded cluster carries it over, so that its seals agree with its predecessor's.
 pub(crate) const PAUSES: Key = key(0xc0);
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Affairs, Charter, Clock, Cluster, DeletionLimit, Executed, Pauses, Progress,
-    RecentSoas, UnknownLevel, books, index::Index, legacy, rescue, ticker::Ticker,
+    RecentSoas, UnknownLevel, books, index::Index, legacy, rescue, salt_in, ticker::Ticker,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -210,9 +210,10 @@ impl State {
     /// The next version, given the signatures of its messages.
     pub fn assemble(&self, executed: &Executed, signatures: &[[u8; 64]]) -> Unsealed {
         let zone_changes = executed.zone.signed(&self.zone, signatures);
+        let books = self.books.apply(&executed.books);
         let state = State {
-            zone: self.zone.apply(&zone_changes),
-            books: self.books.apply(&executed.books),
+            zone: self.zone.apply(&zone_changes).with_salt(salt_in(&books)),
+            books,
             progress: executed.progress,
             affairs: executed.affairs.clone(),
             index: executed.index.clone(),
@@ -239,7 +240,8 @@ impl State {
             Some(key) => key,
             None => chartered_key(cluster, &books)?,
         };
-        let zone = self.zone.apply(&step.zone);
+        // Only the step that brings the salt has the zone hashed anew, so no liar can have that repeated later.
+        let zone = self.zone.apply(&step.zone).with_salt(self.zone.salt().or(salt_in(&books)));
         check_seal(cluster, &key, &step.seal, [zone.root(), books.root()])?;
         check_level(cluster, &books)?;
         let affairs = Affairs::read(&books, Some((&self.affairs, &step.books)));

@@ -80,7 +80,7 @@ async fn descend(
             }
             ToMirror::Patch(stale, chunk) if Subtree::is_within(PART_BYTES, &chunk) => {
                 let part = match is_whole {
-                    true => Subtree::decode(prefix, &chunk)?,
+                    true => Subtree::decode(prefix, &chunk, zone.salt())?,
                     false => zone.patched(prefix, &stale, &chunk)?,
                 };
                 ensure!(part.hash() == hash, "it sends a part that is not the sealed one");

@@ -317,7 +317,7 @@ impl Mirror {
             bail!("it offers no version")
         };
         ensure!(offer.is_sealed_by(&cluster.origin, &key), "it offers a version with a false seal");
-        let mut zone = self.state.with(|state| state.newest_leaves());
+        let mut zone = self.state.with(|state| state.newest_leaves()).with_salt(offer.salt);
         // A successor may be started at any moment, and goes on from there.
         let keep = |zone: &Trie| {
             drop(self.state.with(|it| std::mem::replace(&mut it.leaves, zone.clone())))

@@ -5,7 +5,9 @@
 
 use ed25519_dalek::{Signer as _, SigningKey};
 
-use crate::{Claim, Draft, Name, Owner, Salt, Seal, Trie, Unsigned, Validity, ZoneKey, import, seal};
+use crate::{
+    Claim, Draft, Name, Owner, Salt, Seal, Trie, Unsigned, Validity, ZoneKey, import, seal,
+};
 
 /// That of the zones that are signed here.
 pub const SALT: Salt = Salt([0x5a; 32]);

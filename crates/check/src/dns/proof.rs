@@ -74,10 +74,25 @@ pub fn parse(body: &[u8], origin: &Name, dnskey: &[u8]) -> Result<Proof> {
     })
 }
 
+/// That of a whole leaf, or of one that is redacted.
+fn leaf_hash(key: &[u8], leaf: &[u8]) -> Result<blake3::Hash> {
+    let Some(redacted) = leaf.strip_prefix(&[0x80]) else {
+        return Ok(blake3::keyed_hash(b"septet trie format 1: leaf hash.", &[key, leaf].concat()));
+    };
+    let reader = &mut Reader::new(redacted);
+    let nsec3 = list(reader, 1)?;
+    let outline = match array(reader)? {
+        [0] => array(reader)?,
+        [1] => blake3::keyed_hash(b"septet trie format 2: an outline", list(reader, 1)?).into(),
+        _ => bail!("a leaf in an unknown form"),
+    };
+    Ok(blake3::keyed_hash(b"septet trie format 2: leaf hash.", &[key, &outline, nsec3].concat()))
+}
+
 /// From one leaf to the top of the trie.
 fn climb(reader: &mut Reader) -> Result<[u8; 32]> {
     let (key, leaf, path) = (reader.take(20)?, list(reader, 1)?, list(reader, 32)?);
-    let mut hash = blake3::keyed_hash(b"septet trie format 1: leaf hash.", &[key, leaf].concat());
+    let mut hash = leaf_hash(key, leaf)?;
     for (depth, sibling) in path.chunks(32).enumerate().rev() {
         let on_the_left = key.get(depth / 8).context("a long path")? & (0x80 >> (depth % 8)) == 0;
         let own = &hash.as_bytes()[..];

@@ -19,7 +19,7 @@ use rayon::{
 use septet_ledger::{Charter, Cluster, RecentSoas, Version};
 use septet_protocol::{Table, encode};
 use septet_zone::{
-    Seal,
+    Salt, Seal,
     trie::{Changes, Prefix, Subtree, Trie},
 };
 use std::sync::Arc;
@@ -29,6 +29,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// The disk gets an image in pieces of this size. One flush of a whole image would hold up the
 /// votes and versions behind it for a third of a second.
 pub const FLUSH_BYTES: usize = 4 << 20;
+/// The segments and the salt are among so many first records.
+const HEAD_RECORDS: usize = 2;
 /// Several times the size of the last record.
 const MAX_END_BYTES: u64 = 1024;
 
@@ -43,6 +45,8 @@ enum Record {
     Segments(Listing),
     /// What differs from the segment with this prefix.
     Changes(Prefix, Changes),
+    /// That of the zone, if it has one. It comes before all but the segments.
+    Salt(Salt),
 }
 
 /// What the image of a sealed version holds beside its tries.
@@ -98,7 +102,8 @@ async fn fill(
     let is_interim = sealed.as_ref().is_some_and(|it| it.is_interim);
     let how = if is_interim { WriteOptions::DONT_CACHE } else { WriteOptions::default() };
     let (seal, soas) = sealed.map(|it| (it.seal, Record::Soas(it.soas))).unzip();
-    let mut records = listing.into_iter().chain(contents(tries, layout)).chain(soas);
+    let head = listing.into_iter().chain(tries[0].salt().map(Record::Salt));
+    let mut records = head.chain(contents(tries, layout)).chain(soas);
     let mut batch = filled(Batch::default(), &mut records)?;
     while batch.size_bytes() >= FLUSH_BYTES {
         // The site's other replica may be writing an image too.
@@ -180,22 +185,29 @@ impl<B: Blob> Image<B> {
         segments: Option<&Arc<Segments>>,
     ) -> anyhow::Result<([Trie; 2], RecentSoas)> {
         let (mut tries, mut soas) = <([Trie; 2], RecentSoas)>::default();
+        let mut unread_head = HEAD_RECORDS;
         // The page cache will do: the last record is written only once these are flushed.
         while let Some(records) = self.file.read(ReadOptions::default()).await? {
-            if let (Some((0, first)), Some(segments)) = (records.first(), segments)
-                && let Ok(Record::Segments(listing)) = borsh::from_slice(first)
-            {
-                (tries[0], self.lost_segments) = segments.load(cluster, &listing)?;
+            for (offset, record) in records.iter().take(unread_head) {
+                match (borsh::from_slice(record), segments) {
+                    (Ok(Record::Segments(listing)), Some(segments)) if *offset == 0 => {
+                        (tries[0], self.lost_segments) = segments.load(cluster, &listing)?;
+                    }
+                    (Ok(Record::Salt(salt)), _) => tries[0] = tries[0].with_salt(Some(salt)),
+                    _ => {}
+                }
+                unread_head -= 1;
             }
             let decode = |(_, record): &(u64, Bytes)| match borsh::from_slice(record).ok()? {
                 Record::Chunk(table, prefix, chunk) => {
-                    Some(Left((table, Subtree::decode(prefix, &chunk).ok()?)))
+                    let salt = tries[table as usize].salt();
+                    Some(Left((table, Subtree::decode(prefix, &chunk, salt).ok()?)))
                 }
                 Record::Soas(soas) => Some(Right(soas)),
                 Record::Changes(prefix, changes) => {
                     Some(Left((Table::Zone, tries[0].only(prefix).apply(&changes).subtree(prefix))))
                 }
-                Record::End(_) | Record::Segments(_) => None,
+                Record::End(_) | Record::Segments(_) | Record::Salt(_) => None,
             };
             for part in records.par_iter().filter_map(decode).collect::<Vec<_>>() {
                 match part {

@@ -38,7 +38,8 @@ impl<E: Runtime> Store<E> {
     /// What `version` has beyond the size of its segments.
     fn least_image_bytes(&self, version: &Version) -> u64 {
         let State { zone, books, .. } = version.state();
-        let segments = self.segments_for(version).map(|_| zone.segments()).unwrap_or_default();
+        let segments =
+            self.segments_for(version).map(|_| zone.usable_segments()).unwrap_or_default();
         let held: u64 = segments.iter().map(|segment| segment.entries().size_bytes()).sum();
         zone.size_bytes().saturating_sub(held) + books.size_bytes()
     }
@@ -80,7 +81,8 @@ impl<E: Runtime> Store<E> {
             }
         }
         // There is one such round, and its room may come only when the predecessor's files are freed.
-        let is_first_due = || occasion == Occasion::Loaded && self.check_room(&version).is_ok();
+        let is_first = occasion == Occasion::Loaded || self.lacks_segments;
+        let is_first_due = || is_first && self.check_room(&version).is_ok();
         let is_due = match version.seal().claim.whole {
             true => is_first_due() || self.is_damaged || self.has_grown(&version),
             false => is_glance_due,
@@ -88,6 +90,7 @@ impl<E: Runtime> Store<E> {
         if !is_due {
             return;
         }
+        self.lacks_segments = false;
         let pace = Pace::restful();
         let round = Round {
             segments,
@@ -165,7 +168,7 @@ impl<E: Runtime> Store<E> {
         let (segments, max_bytes) =
             (version.and(self.segments.clone()), self.limits.zone_segment_bytes);
         let usable = version.and_then(|version| self.segments_for(version)).cloned();
-        let is_interim = usable.is_some() && tries[0].segments().is_empty();
+        let is_interim = usable.is_some() && tries[0].usable_segments().is_empty();
         let sealed = version.map(|version| Sealed::of(version, is_interim));
         self.ctx.child("image").dedicated().spawn(move |ctx| async move {
             let zone = &tries[0];

@@ -15,7 +15,7 @@ use super::{
 use crate::sync::History;
 use commonware_runtime::{Blob, Storage};
 use rayon::prelude::*;
-use septet_ledger::{Cluster, RecentSoas, State, Step, UnknownLevel, Unsound, Version};
+use septet_ledger::{Cluster, RecentSoas, State, Step, UnknownLevel, Unsound, Version, salt_in};
 use septet_protocol::served;
 use septet_server::Serials;
 use septet_zone::{
@@ -243,6 +243,8 @@ struct Replay<'a> {
     /// The state before that, and the changes between them. They are freed beside the next changes.
     outdated: (Option<Found>, [Changes; 2]),
     gaps: usize,
+    /// A genuine folder changes the zone's salt once at most, and a false one must not cost more.
+    has_changed_salt: bool,
     /// Whether this release can read every genuine state on the way.
     level: Result<(), UnknownLevel>,
 }
@@ -262,6 +264,7 @@ impl<'a> Replay<'a> {
             verified: None,
             outdated: Default::default(),
             gaps: 0,
+            has_changed_salt: false,
             level: Ok(()),
         };
         let _ = replay.verify();
@@ -345,6 +348,10 @@ impl<'a> Replay<'a> {
         let apply = |table: usize| self.tries[table].apply(&changes[table]);
         let (tries, ()) = rayon::join(|| rayon::join(|| apply(0), || apply(1)), || drop(outdated));
         self.tries = tries.into();
+        let salt = salt_in(&self.tries[1]).filter(|it| Some(*it) != self.tries[0].salt());
+        if salt.is_some() && !std::mem::replace(&mut self.has_changed_salt, true) {
+            self.tries[0] = self.tries[0].with_salt(salt);
+        }
         let (cluster, tries) = (self.loader.cluster, self.tries.clone());
         let found = match self.seal.clone() {
             Some(seal) => {

@@ -118,6 +118,8 @@ pub struct Store<E: Runtime> {
     inherited_bytes: u64,
     /// A file was found damaged, and the next image will make up for it.
     is_damaged: bool,
+    /// The zone has got its salt, and no round has since replaced the segments from before.
+    lacks_segments: bool,
     segments: Option<Arc<Segments>>,
     /// Writes segments, or writes an image and removes what that makes needless.
     imaging: Option<(Handle<anyhow::Result<Next>>, Pace)>,
@@ -227,6 +229,7 @@ impl<E: Runtime> Store<E> {
             files,
             inherited_bytes,
             is_damaged,
+            lacks_segments: false,
             segments: loader.segments.cloned(),
             imaging: None,
             next: Next::Segments(Occasion::Loaded),
@@ -351,6 +354,8 @@ impl<E: Runtime> Store<E> {
                     self.store(batch).await?;
                     self.note_seal(&newest)?;
                     heights.into_iter().for_each(|h| node.meter.passed(Stage::Storing, h));
+                    let salt_before = stored.get().map(|it| it.state().zone.salt());
+                    self.lacks_segments |= salt_before.is_some_and(|it| it != newest.state().zone.salt());
                     stored.set(Some(newest.clone()));
                     self.segments_if_due(node, stored.reader());
                     self.image_if_due(&newest, &node.problems);

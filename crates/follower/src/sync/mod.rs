@@ -66,10 +66,10 @@ fn part(
     let trie = [&version.state().zone, &version.state().books][table as usize];
     match (outline_if_large(trie, prefix, chunk_bytes), digests) {
         (Some(outline), _) => Reply::Outline(outline),
-        (None, None) => Reply::Chunk(trie.chunk(prefix).into()),
+        (None, None) => Reply::Chunk(trie.salt(), trie.chunk(prefix).into()),
         (None, Some(digests)) => {
             let (stale, chunk) = trie.patch(prefix, digests);
-            Reply::Patch(stale, chunk.into())
+            Reply::Patch(trie.salt(), stale, chunk.into())
         }
     }
 }

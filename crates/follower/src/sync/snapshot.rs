@@ -460,7 +460,7 @@ impl Job {
 
     /// Checks a part and puts it in place. Returns the length of its chunk, if it has one.
     fn take(&self, site: Site, order: Order, own: &Trie, reply: Reply) -> anyhow::Result<usize> {
-        let Order { place: place @ (_, prefix), hash, .. } = order;
+        let Order { place: place @ (table, prefix), hash, .. } = order;
         let put = |subtree: Result<Subtree, _>, chunk: &[u8]| {
             let subtree = subtree.ok().filter(|subtree| subtree.hash() == hash)?;
             self.work.update(|work| work.take_chunk(place, site, subtree, chunk.len()));
@@ -468,14 +468,18 @@ impl Job {
         };
         match reply {
             // Keys that a liar has made to collide take far more memory than their bytes.
-            Reply::Chunk(chunk) | Reply::Patch(_, chunk)
+            Reply::Chunk(_, chunk) | Reply::Patch(_, _, chunk)
                 if !Subtree::is_within(CHUNK_BYTES, &chunk) => {}
-            Reply::Chunk(chunk) => {
-                if let Some(bytes) = put(Subtree::decode(prefix, &chunk), &chunk) {
+            Reply::Chunk(Some(_), _) | Reply::Patch(Some(_), ..) if table != Table::Zone => {}
+            Reply::Chunk(salt, chunk) => {
+                if let Some(bytes) = put(Subtree::decode(prefix, &chunk, salt), &chunk) {
                     return Ok(bytes);
                 }
             }
-            Reply::Patch(stale, chunk) if PATCHED_BYTES.contains(&own.chunk_bytes(prefix)) => {
+            Reply::Patch(salt, stale, chunk)
+                if PATCHED_BYTES.contains(&own.chunk_bytes(prefix)) =>
+            {
+                let own = own.only(prefix).with_salt(salt);
                 if let Some(bytes) = put(own.patched(prefix, &stale, &chunk), &chunk) {
                     return Ok(bytes);
                 }

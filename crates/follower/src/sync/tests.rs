@@ -267,6 +267,24 @@ fn a_fast_source_that_is_known_to_be_far_gets_more_connections() {
 }
 
 #[test]
+fn a_replica_that_has_missed_the_raise_fetches_little_and_blames_nobody() {
+    let mut log = Log::serving_at(septet_ledger::Level(8), 1, 3000);
+    let old = Arc::new(log.versions.last().unwrap().0.clone());
+    log.raise();
+    let raised = Arc::new(log.versions.last().unwrap().0.clone());
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let cast: Vec<_> = (1..=6).map(|site| (site, 1, Play::Ahead)).collect();
+        let transfers = stage(&ctx, &[old.clone(), old.clone(), raised.clone()], &cast).await;
+        let septet_ledger::State { zone, books, .. } = old.state().clone();
+        let (mut fetcher, mut tries) = (Fetcher::default(), [zone, books]);
+        let fetched = fetcher.newer_than(&ctx, &transfers, old.height(), &mut tries, |_| async {});
+        assert_eq!(fetched.await.unwrap().seal(), raised.seal());
+        assert!(transfers.peers.suspicions().is_empty());
+        assert!(*transfers.transferred_bytes.lock() < tries[0].size_bytes() / 4);
+    });
+}
+
+#[test]
 fn a_higher_version_of_another_history_is_not_fetched() {
     let [own, other] = septet_ledger::testing::two_histories(3000);
     Runner::timed(Duration::from_secs(60)).start(|ctx| async move {

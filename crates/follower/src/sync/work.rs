@@ -2,7 +2,10 @@
 
 use super::Table;
 use septet_ledger::{Site, Summary};
-use septet_zone::trie::{EMPTY_HASH, Hash, Outline, Prefix, Subtree, Trie};
+use septet_zone::{
+    Salt,
+    trie::{EMPTY_HASH, Hash, Outline, Prefix, Subtree, Trie},
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub type Place = (Table, Prefix);
@@ -91,8 +94,18 @@ impl Work {
         self.sources.entry(site).and_modify(|sent| *sent += 1);
         self.fetched_bytes += bytes as u64;
         if self.parts.remove(&place).is_some() {
+            self.adopt(subtree.salt(), place.0);
             let trie = &mut self.tries[place.0 as usize];
             *trie = trie.graft(subtree);
+        }
+    }
+
+    /// Takes the `salt` of a sound chunk. Under it, many of the parts may turn out to be in place.
+    fn adopt(&mut self, salt: Option<Salt>, table: Table) {
+        let trie = &mut self.tries[table as usize];
+        if trie.salt() != salt {
+            *trie = trie.with_salt(salt);
+            self.parts.retain(|place, part| place.0 != table || trie.hash_of(place.1) != part.hash);
         }
     }
 

@@ -15,18 +15,18 @@ pub struct BadChunks {
 
 impl Behaviour for BadChunks {
     fn transfer(&self, scene: &Scene, reply: Reply) -> Option<Reply> {
-        let chunk = match reply {
-            Reply::Chunk(chunk) => chunk.to_vec(),
-            Reply::Patch(stale, chunk) => encode(&(stale, chunk)).to_vec(),
-            Reply::Outline(outline) => encode(&outline).to_vec(),
+        let (salt, chunk) = match reply {
+            Reply::Chunk(salt, chunk) => (salt, chunk.to_vec()),
+            Reply::Patch(salt, stale, chunk) => (salt, encode(&(stale, chunk)).to_vec()),
+            Reply::Outline(outline) => (None, encode(&outline).to_vec()),
             Reply::Steps(steps, _) => return Some(Reply::Steps(forge_steps(scene, steps)?, true)),
             other => return Some(other),
         };
         scene.did("spoiled a chunk");
         let (last, rest) = chunk.split_last()?;
         match self.turn.fetch_add(1, Relaxed) % 3 {
-            0 => Some(Reply::Chunk([rest, &[last ^ 1]].concat().into())),
-            1 => Some(Reply::Chunk(rest[..rest.len() / 2].to_vec().into())),
+            0 => Some(Reply::Chunk(salt, [rest, &[last ^ 1]].concat().into())),
+            1 => Some(Reply::Chunk(salt, rest[..rest.len() / 2].to_vec().into())),
             _ => None,
         }
     }

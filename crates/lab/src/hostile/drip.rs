@@ -17,7 +17,7 @@ pub struct Drip {
 impl Behaviour for Drip {
     fn transfer_delay(&self, scene: &Scene, reply: &Reply) -> Duration {
         let turn = || self.chunks.fetch_add(1, Relaxed) % (QUICK_CHUNKS + SLOW_CHUNKS);
-        if !matches!(reply, Reply::Chunk(_)) || turn() < QUICK_CHUNKS {
+        if !matches!(reply, Reply::Chunk(..)) || turn() < QUICK_CHUNKS {
             return Duration::ZERO;
         }
         scene.did("held a chunk back");

@@ -18,6 +18,7 @@ use crate::{
     reckoning::MAX_JITTER_MS,
     registry::brake,
     renewal::Turn,
+    salt,
     seating::Seating,
     ticker::Ticker,
     update::{UpdateId, Verified},
@@ -355,6 +356,9 @@ impl Ledger {
         let (whole, mut changed) = (self.progress.renewal.whole, false);
         if self.written.0.height == 0 {
             self.take_import(&key);
+            if !self.progress.level.is_old() {
+                salt::choose(&mut self.books, &period, block);
+            }
             changed = true;
         }
         changed |= whole && legacy::raise::run(self, block, &key);

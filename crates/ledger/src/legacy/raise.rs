@@ -13,7 +13,7 @@ use crate::{
     history,
     keys::Caches,
     operators::{Action, Decision, Mandate, Objection, Office},
-    undelegated,
+    salt, undelegated,
 };
 use septet_zone::{
     Draft, Leaf, Name, Owner, ZoneKey, trie::Overlay, undelegated::above_orphan_glue,
@@ -48,7 +48,7 @@ pub(crate) fn run(ledger: &mut Ledger, block: &Block, key: &ZoneKey) -> bool {
     }
     to_level_7(ledger);
     match to_level_8(ledger, key, Some(NO_ORDER)) {
-        Ok(()) => to_level_9(ledger),
+        Ok(()) => to_level_9(ledger, block),
         Err(bar) => ledger.books.put(books::BAR, Some(books::encode(&bar))),
     }
     true
@@ -131,8 +131,11 @@ fn to_level_8(ledger: &mut Ledger, key: &ZoneKey, author: Option<Author>) -> Res
     Ok(())
 }
 
-/// It does not read the zone.
-fn to_level_9(Ledger { books, progress, affairs, .. }: &mut Ledger) {
+/// It does not read the zone. Whoever makes its version hashes all leaves anew, under the salt.
+fn to_level_9(Ledger { zone, books, progress, affairs, .. }: &mut Ledger, block: &Block) {
+    salt::choose(books, affairs.period.as_ref().expect("the key is made"), block);
+    // Rule: a revision names one root of the zone. So the new root gets a new one.
+    zone.renew_apex();
     [books::BAR, books::LEFT_OVERS_UNTIL].into_iter().for_each(|key| books.put(key, None));
     affairs.keys.iter_mut().for_each(keys::convert);
     progress.level = Level::V9;

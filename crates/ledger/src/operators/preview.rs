@@ -152,8 +152,7 @@ impl Action {
         self.needs_administrators()
             || matches!(
                 self,
-                Self::SetRecords { .. }
-                    | Self::CancelReplacement { .. }
+                Self::CancelReplacement { .. }
                     | Self::SetDelays(_)
                     | Self::Thaw
                     | Self::RaiseSerial { .. }

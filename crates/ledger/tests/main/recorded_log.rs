@@ -43,7 +43,8 @@ fn replay(commit: &str, folder: &str, sequel: Option<(&str, &str)>) -> State {
     let fixture = |name: &str| fixture(commit, name);
     let genesis = serde_json::from_slice(&fixture(&format!("{folder}/genesis.json"))).unwrap();
     let cluster = Arc::new(Cluster::new(genesis).unwrap());
-    let zone = Trie::default().graft(Subtree::decode(Prefix::ALL, &fixture("log/zone")).unwrap());
+    let zone =
+        Trie::default().graft(Subtree::decode(Prefix::ALL, &fixture("log/zone"), None).unwrap());
     let mut state = State::at_genesis(&cluster, zone).unwrap();
     let mut steps: Vec<Step> = recorded(&logs, "steps");
     steps.sort_by_key(|step| step.after);

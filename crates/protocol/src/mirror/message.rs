@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{RosterProof, SecondaryStatus, Warrant};
 use septet_server::{Denials, Outage, Served, Unsealed, View};
 use septet_zone::{
-    Name, Seal, Snapshot, ZoneKey,
+    Name, Salt, Seal, Snapshot, ZoneKey,
     proof::ProvenLeaf,
     seal,
     trie::{Changes, Hash, Outline, Prefix, Trie},
@@ -77,6 +77,8 @@ pub enum ToMirror {
 pub struct Header {
     /// The root of those leaves.
     pub zone_root: Hash,
+    /// What they are hashed with.
+    pub salt: Option<Salt>,
     pub(super) is_sealed: bool,
     seal: Seal,
     books_root: Hash,
@@ -90,6 +92,7 @@ impl Header {
         let Served { snapshot, books_root, roster, pauses } = version;
         Self {
             zone_root: snapshot.trie().root(),
+            salt: snapshot.trie().salt(),
             is_sealed,
             seal: snapshot.seal().clone(),
             books_root: *books_root,
@@ -112,7 +115,8 @@ impl Header {
     pub fn complete(self, origin: &Name, key: ZoneKey, zone: Trie) -> Option<Arc<Served>> {
         let is_sound =
             if self.is_sealed { self.is_sealed_by(origin, &key) } else { self.adds_up() };
-        let Self { zone_root, seal, books_root, roster, pauses, .. } = self;
+        let Self { zone_root, salt, seal, books_root, roster, pauses, .. } = self;
+        let zone = zone.with_salt(salt);
         (is_sound && zone.root() == zone_root).then(|| {
             let snapshot = Snapshot::new(origin.clone(), key, zone, seal);
             Arc::new(Served { snapshot, books_root, roster, pauses })

@@ -5,7 +5,10 @@ use crate::{Identity, Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_ledger::{Notice, PausesProof, Site, Summary, Version};
-use septet_zone::trie::{Outline, Prefix};
+use septet_zone::{
+    Salt,
+    trie::{Outline, Prefix},
+};
 use std::net::IpAddr;
 
 /// What is asked of a transfer port.
@@ -67,7 +70,8 @@ pub enum Reply {
     Newest(Box<Summary>, Box<PausesProof>),
     /// Encoded steps, and whether the source has more.
     Steps(Vec<Bytes>, bool),
-    Chunk(Bytes),
+    /// With the salt under which its entries are hashed. No stranger gets one.
+    Chunk(Option<Salt>, Bytes),
     /// The part is too large for one chunk.
     Outline(Outline),
     Noted,
@@ -80,7 +84,7 @@ pub enum Reply {
     Size(Box<septet_ledger::SizeClaim>),
     Pledge(crate::outage::Answer),
     /// The positions of the asker's entries that are gone or changed, and a chunk of those it lacks.
-    Patch(Vec<u32>, Bytes),
+    Patch(Option<Salt>, Vec<u32>, Bytes),
     Standing(SignedVoteStatus),
     /// The answer to a mark from a replica that has not loaded its version yet.
     Loading(Box<Recollection>),

@@ -41,11 +41,11 @@ fn transfer_messages_are_pinned() {
 
     pin(Reply::Lacking, "0");
     pin(Reply::Steps(vec![DATA], true), "2 1:4 2:4 9 9 1");
-    pin(Reply::Chunk(DATA), "3 2:4 9 9");
+    pin(Reply::Chunk(None, DATA), "3 0 2:4 9 9");
     pin(Reply::Noted, "5");
     pin(Reply::Identity([4; 32]), "8 4*32");
     pin(Reply::Pledge(Answer::Pledges([6; 64], Some(DATA))), "10 2 6*64 1 2:4 9 9");
-    pin(Reply::Patch(vec![7], DATA), "11 1:4 7:4 2:4 9 9");
+    pin(Reply::Patch(None, vec![7], DATA), "11 0 1:4 7:4 2:4 9 9");
     pin(Reply::Stranger([192, 0, 2, 1].into()), "14 0 192 0 2 1");
     pin(Reply::Address([192, 0, 2, 1].into()), "15 0 192 0 2 1");
     pin([Answer::Vouches, Answer::Abstains, Answer::HandedOver(DATA)], "0 1 3 2:4 9 9");

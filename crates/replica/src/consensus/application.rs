@@ -22,6 +22,7 @@ use commonware_consensus::{
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
+use rand::RngExt as _;
 use septet_follower::{
     Chain, Node,
     runtime::{Runtime, now_ms},
@@ -191,6 +192,8 @@ impl<E: Runtime> Inner<E> {
             }
         }
         self.dates.add_uptimes(&mut block);
+        // The raise draws the zone's salt from its block.
+        block.hellos.extend(block.raise().map(|_| self.ctx.child("salt").random::<[u8; 16]>()));
         let finalized_view = self.blocks.finalized_view(block.epoch);
         self.health.pacemaker(|it| it.fit(&mut block, view.parent.0.get(), finalized_view));
         let is_timely = self.dates.stamp(&mut block, parent_time_ms);

@@ -202,7 +202,9 @@ mod tests {
     fn rewritten(zone: &Trie) -> Trie {
         let mut bytes = Vec::new();
         zone.write_segment(Prefix::ALL, &mut bytes);
-        zone.add_segment(Segment::decode(0, Prefix::ALL, bytes.into()).unwrap().into());
+        zone.add_segment(
+            Segment::decode(0, Prefix::ALL, bytes.into(), zone.salt()).unwrap().into(),
+        );
         zone.moved().unwrap()
     }
 

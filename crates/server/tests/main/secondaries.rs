@@ -429,7 +429,7 @@ fn rewritten(before: &View, next: &View) -> (View, Bytes) {
     let (zone, mut bytes) = (before.trie().apply(&changes.collect()), Vec::new());
     zone.write_segment(Prefix::ALL, &mut bytes);
     let bytes = Bytes::from(bytes);
-    zone.add_segment(Segment::decode(0, Prefix::ALL, bytes.clone()).unwrap().into());
+    zone.add_segment(Segment::decode(0, Prefix::ALL, bytes.clone(), zone.salt()).unwrap().into());
     let (origin, seal) = (next.origin().clone(), next.seal().clone());
     let snapshot = Snapshot::new(origin, *next.key(), zone.moved().unwrap(), seal);
     (View::settled(Served { snapshot, books_root: [0; 32], roster: vec![], pauses: None }), bytes)

@@ -38,7 +38,7 @@ use crate::Name;
 
 const FLAG_DELEGATION: u8 = 1;
 const FLAG_SEAL: u8 = 2;
-const FLAG_LARGE: u8 = 4;
+pub(crate) const FLAG_LARGE: u8 = 4;
 
 /// Whose a name is: 0 for the registry, k for the k-th registrar.
 #[derive(

@@ -128,9 +128,13 @@ impl<'a> Reading<'a> {
         Some(own.map(|(_, part)| part.map(Vec::as_slice)).collect())
     }
 
-    /// The length of the leaves.
+    /// A length which a proof of the leaves exceeds.
     pub fn size_bytes(&self) -> usize {
-        self.leaves.iter().map(|(_, value)| value.len()).sum()
+        let shown = |value| match self.parts {
+            Some(_) => Leaf::new(value).encoded_nsec3(),
+            None => value,
+        };
+        self.leaves.iter().map(|(_, value)| shown(value).len()).sum()
     }
 
     /// The hash of the facts. It changes only when one of them is [touched](crate::touched), and

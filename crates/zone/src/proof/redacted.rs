@@ -11,7 +11,7 @@ use domain::base::Rtype;
 use crate::Leaf;
 use crate::leaf::hash::{self, Outline};
 use crate::leaf::hosts::{Hosts, Shown, Told};
-use crate::leaf::{Part, Salt};
+use crate::leaf::{FLAG_LARGE, Part, Salt};
 use crate::trie::{Hash, Key};
 
 /// No leaf has these flags.
@@ -54,7 +54,9 @@ impl Redacted {
             let rrsets = leaf.rrsets().filter(|it| parts.contains(&Part::Rrset(it.rtype)));
             let hosts = match leaf.glue().next() {
                 None => vec![Shown::Empty],
-                _ => Hosts::of(salt, key, &leaf.provable()).show(parts.iter().filter_map(Part::host)),
+                _ => {
+                    Hosts::of(salt, key, &leaf.provable()).show(parts.iter().filter_map(Part::host))
+                }
             };
             let rrsets = rrsets.map(|it| (it.rtype.to_int(), it.split().0.to_vec()));
             Rest::Outlined(outline, rrsets.collect(), hosts)
@@ -87,7 +89,8 @@ impl Redacted {
         };
         let outline = Outline::new(&bytes);
         let mut out = Vec::with_capacity(2 * bytes.len() + self.nsec3.len() + 128);
-        out.extend([outline.flags, 0, 0, 0, 0]);
+        // The glue that a large leaf has for others is in no proof, so nothing is left to cut off.
+        out.extend([outline.flags & !FLAG_LARGE, 0, 0, 0, 0]);
         out.put_u32(outline.children);
         out.put_u8(outline.name.len() as u8);
         out.put_slice(outline.name);
@@ -130,7 +133,7 @@ impl Known {
 /// It is the same for the whole leaf and for any that a proof of those parts is opened to.
 pub(super) fn records_in(value: &[u8], parts: &[Part<&[u8]>]) -> Vec<u8> {
     let (leaf, mut out) = (Leaf::new(value), Vec::with_capacity(256));
-    out.extend([leaf.flags(), leaf.name().len() as u8]);
+    out.extend([leaf.flags() & !FLAG_LARGE, leaf.name().len() as u8]);
     out.put_slice(leaf.name());
     out.put_u16(leaf.rrset_count());
     for rrset in leaf.rrsets() {

@@ -41,7 +41,12 @@ struct Sealed {
 
 impl Sealed {
     /// What `leaf` shows, if this seal covers it beside books with that root.
-    fn open(&self, leaf: ProvenLeaf, books_root: Hash, [apex, wildcard]: &[Key; 2]) -> Option<Opened> {
+    fn open(
+        &self,
+        leaf: ProvenLeaf,
+        books_root: Hash,
+        [apex, wildcard]: &[Key; 2],
+    ) -> Option<Opened> {
         let ProvenLeaf { key, value, path } = &leaf;
         let redacted = Redacted::decode(value);
         let has_sound_path = || {

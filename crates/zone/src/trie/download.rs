@@ -47,7 +47,11 @@ impl Trie {
     /// Writes an image in which the parts that the receiver `has` are rows without a chunk.
     pub fn write_rest_to(&self, has: &Summary, writer: impl Write) -> io::Result<()> {
         let mut own = Vec::with_capacity(has.0.len());
-        self.summarize(self.span(Prefix::ALL), (has.0.len() / DIGEST_BYTES).ilog2() as usize, &mut own);
+        self.summarize(
+            self.span(Prefix::ALL),
+            (has.0.len() / DIGEST_BYTES).ilog2() as usize,
+            &mut own,
+        );
         let mut rows = Vec::new();
         self.list_rest(Prefix::ALL, [&own, &has.0], &mut rows);
         self.write_rows(&rows, writer)
@@ -131,7 +135,8 @@ impl Download {
             if row.length_bytes > 0 {
                 let chunk = image::read_chunk(&mut reader, row)?;
                 let part = Subtree::decode(row.prefix, &chunk, salt).ok();
-                let part = part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?;
+                let part =
+                    part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?;
                 // Only a sound chunk shows that the salt is genuine.
                 self.held = self.held.with_salt(salt);
                 self.keep(part);

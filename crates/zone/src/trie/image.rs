@@ -77,7 +77,9 @@ fn encode_table(salt: Option<Salt>, rows: &[Row]) -> io::Result<Vec<u8>> {
     }
 }
 
-pub(super) fn read_table<const LIMIT: usize>(reader: &mut impl Read) -> io::Result<(Option<Salt>, Vec<Row>)> {
+pub(super) fn read_table<const LIMIT: usize>(
+    reader: &mut impl Read,
+) -> io::Result<(Option<Salt>, Vec<Row>)> {
     let (magic, format) = <([u8; 8], u32)>::deserialize_reader(reader)?;
     if magic != MAGIC {
         return Err(invalid("this is not the image of a trie".into()));
@@ -108,7 +110,11 @@ fn waves(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
 }
 
 /// Reads on this thread while others decode. A chunk that is unsound is `None`.
-fn read_chunks(reader: &mut impl Read, rows: &[Row], salt: Option<Salt>) -> io::Result<Vec<Option<Subtree>>> {
+fn read_chunks(
+    reader: &mut impl Read,
+    rows: &[Row],
+    salt: Option<Salt>,
+) -> io::Result<Vec<Option<Subtree>>> {
     let mut subtrees = vec![None; rows.len()];
     rayon::in_place_scope(|scope| {
         for (row, subtree) in rows.iter().zip(&mut subtrees) {

@@ -52,11 +52,11 @@ use crate::leaf::Salt;
 
 pub use download::{Download, DownloadError, Summary};
 pub use excerpt::Excerpt;
+use hash::Scheme;
 pub use hash::{EMPTY_HASH, Path};
 pub(crate) use hash::{LEAF_HASH_KEY, read_at_most};
 pub use iter::Iter;
 pub use memo::remember_hashes;
-use hash::Scheme;
 use node::{Change, Tree};
 pub use overlay::Overlay;
 pub use prefetch::PREFETCH_KEYS;
@@ -104,7 +104,7 @@ impl Trie {
     }
 
     /// The same entries. Unless that is its `salt` already, it hashes them all anew on all cores.
-    /// They stay where they lie, but the result lists none of the segments that they lie in.
+    /// They stay where they lie, but those segments are not [usable](Self::usable_segments) any more.
     #[must_use]
     pub fn with_salt(&self, salt: Option<Salt>) -> Trie {
         if salt == self.salt {

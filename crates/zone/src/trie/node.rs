@@ -233,10 +233,13 @@ impl Tree {
             if !taken.contains(&slot) {
                 return own.node;
             }
-            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot, scheme), scheme).node
+            own.graft(depth + STRIDE_BITS, prefix, &donor.node.child(depth, slot, scheme), scheme)
+                .node
         };
         let node = match &self.node {
-            Node::Branch(branch) => branch.with(depth, taken.clone().map(|s| (s, child(s))), scheme),
+            Node::Branch(branch) => {
+                branch.with(depth, taken.clone().map(|s| (s, child(s))), scheme)
+            }
             _ => Branch::EMPTY.with(depth, (0..FAN_OUT).map(|s| (s, child(s))), scheme),
         };
         Tree::of(node, depth, scheme)
@@ -267,7 +270,12 @@ impl Branch {
     }
 
     /// A copy with some children replaced, which becomes a bucket if it fits in one.
-    pub fn with(&self, depth: usize, children: impl IntoIterator<Item = (usize, Node)>, scheme: Scheme) -> Node {
+    pub fn with(
+        &self,
+        depth: usize,
+        children: impl IntoIterator<Item = (usize, Node)>,
+        scheme: Scheme,
+    ) -> Node {
         let mut copy = Arc::new(self.clone());
         let branch = Arc::get_mut(&mut copy).expect("it is new");
         for (slot, child) in children {

@@ -87,7 +87,12 @@ impl Segment {
 }
 
 /// The node over sorted `buckets`, if [`Node::build`] would have made just these buckets.
-fn assemble(buckets: &[Bucket], depth: usize, branches_left: &mut usize, scheme: Scheme) -> Option<Node> {
+fn assemble(
+    buckets: &[Bucket],
+    depth: usize,
+    branches_left: &mut usize,
+    scheme: Scheme,
+) -> Option<Node> {
     if let [bucket] = buckets {
         return Some(Node::Bucket(bucket.clone())).filter(|node| node.size().fits_bucket());
     }
@@ -201,7 +206,9 @@ impl Trie {
     pub fn from_segments(mut segments: Vec<Arc<Segment>>) -> Trie {
         let salt = segments.first().and_then(|it| it.entries.salt);
         segments.retain(|it| it.entries.salt == salt);
-        let graft = |tree: Tree, it: &Arc<Segment>| tree.graft(0, it.prefix, &it.entries.tree, salt.as_ref());
+        let graft = |tree: Tree, it: &Arc<Segment>| {
+            tree.graft(0, it.prefix, &it.entries.tree, salt.as_ref())
+        };
         let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
         let listed = Listed { count, segments: (0..).zip(segments).collect(), ..Listed::default() };
         Trie { tree, salt, catalog: Arc::new(Catalog(listed.into())), moves: count }
@@ -228,11 +235,14 @@ impl Trie {
         drop(old);
     }
 
-    /// The segments of this trie and all its versions with the same salt. Each may be older or newer
-    /// than this one.
+    /// The segments of this trie and all its versions. Each may be older or newer than this one.
     pub fn segments(&self) -> Vec<Arc<Segment>> {
-        let listed = self.catalog.lock();
-        listed.segments.values().filter(|it| it.entries.salt == self.salt).cloned().collect()
+        self.catalog.lock().segments.values().cloned().collect()
+    }
+
+    /// Those on which an image of this version can build, since they have its salt.
+    pub fn usable_segments(&self) -> Vec<Arc<Segment>> {
+        self.segments().into_iter().filter(|it| it.entries.salt == self.salt).collect()
     }
 
     /// Counts this version against the readers' budget, for as long as the result lasts.
@@ -275,7 +285,8 @@ impl Trie {
         for (number, segment) in new {
             let own = trie.only(segment.prefix);
             let changes = segment.entries.diff(&own).map(|(key, [_, value])| (key, value));
-            let moved = segment.entries.tree.apply(&Vec::<Change>::from_iter(changes), self.scheme());
+            let moved =
+                segment.entries.tree.apply(&Vec::<Change>::from_iter(changes), self.scheme());
             trie.tree = trie.tree.graft(0, segment.prefix, &moved, self.scheme());
             trie.moves = number + 1;
         }

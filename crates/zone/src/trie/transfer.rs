@@ -120,6 +120,11 @@ impl Subtree {
         self.prefix
     }
 
+    /// What it was hashed with. A true [hash](Self::hash) of leaves shows that this is genuine.
+    pub fn salt(&self) -> Option<Salt> {
+        self.donor.salt
+    }
+
     /// What [`Trie::hash_of`] gives for its prefix once it is grafted.
     pub fn hash(&self) -> Hash {
         self.donor.hash_of(self.prefix)

@@ -1,12 +1,16 @@
 //! Proofs: that honest ones give the replica's own answer, and that no other kind passes.
 
+use std::collections::HashSet;
+
 use domain::base::iana::{OptRcode, Rtype};
 use ed25519_dalek::{Signer, SigningKey};
 use septet_zone::answer::{Query, Reply, TCP_REPLY_BYTES, Transport};
 use septet_zone::proof::*;
 use septet_zone::testing::LocalSigner;
-use septet_zone::trie::{Hash, Key};
-use septet_zone::{Claim, Draft, Fact, Leaf, Seal, Snapshot, Validity, nsec3, seal};
+use septet_zone::trie::{Changes, Hash, Key, Trie};
+use septet_zone::{
+    Claim, Draft, Fact, Leaf, Node, Owner, Salt, Seal, Snapshot, Validity, nsec3, seal,
+};
 
 use crate::asking::*;
 use crate::zones::name;
@@ -41,10 +45,43 @@ fn carry(query: &[u8], body: &Body, transport: Transport) -> Vec<u8> {
     buffer[..length].to_vec()
 }
 
-fn leaf_of(zone: &Snapshot, key: &Key) -> ProvenLeaf {
-    let value = zone.trie().get(key).unwrap().to_vec();
-    ProvenLeaf { key: *key, value, path: zone.trie().prove(key).unwrap() }
+/// The zone as it is from level 9 on, and as it was before.
+fn both_forms(origin: &str, more_records: &str) -> [Snapshot; 2] {
+    let salted = snapshot(origin, more_records);
+    let plain = resealed(&salted, salted.trie().with_salt(None));
+    [salted, plain]
 }
+
+fn resealed(zone: &Snapshot, trie: Trie) -> Snapshot {
+    let seal = sign(Claim { root: seal::root(&trie.root(), &NO_BOOKS), ..zone.seal().claim }, zone);
+    Snapshot::new(zone.origin().clone(), *zone.key(), trie, seal)
+}
+
+/// Each way in which the proofs of the [`questions`] show a leaf, by key.
+fn all_shown(zone: &Snapshot) -> Vec<ProvenLeaf> {
+    let mut all = Vec::from_iter(questions(zone).iter().flat_map(|it| prove(zone, it).leaves));
+    all.sort_by(|a, b| (a.key, &a.value).cmp(&(b.key, &b.value)));
+    all.dedup();
+    all
+}
+
+fn answer_of(proven: &Proven, question: &[u8], transport: Transport) -> Vec<u8> {
+    let (query, mut buffer) = (Query::parse(question).unwrap(), vec![0; TCP_REPLY_BYTES]);
+    let mut reply = Reply::new(&query, transport, &mut buffer);
+    proven.answer(&mut reply);
+    let length = reply.finish();
+    buffer[..length].to_vec()
+}
+
+/// `stray` uses a host that `secure` lacks, and `third` and `fourth` use some that it has.
+const GLUE: &str = "stray NS nowhere.secure
+third NS hidden3.secure
+fourth NS hidden4.secure
+fourth NS ns.secure
+hidden3.secure A 198.51.100.3
+hidden4.secure A 198.51.100.4
+hidden4.secure AAAA 2001:db8::4
+";
 
 /// Every kind of answer, with denials from before the first hash and after the last.
 fn questions(zone: &Snapshot) -> Vec<Vec<u8>> {
@@ -54,11 +91,14 @@ fn questions(zone: &Snapshot) -> Vec<Vec<u8>> {
     };
     let (first, last) = (zone.trie().iter().next().unwrap().0, zone.trie().last().unwrap().0);
     let names = "quill. mail.quill. plain.quill. x.secure.quill. secure.quill. sibling.quill. \
+        stray.quill. third.quill. fourth.quill. \
         co.deep.quill. x.co.deep.quill. shop.co.deep.quill. _seal.quill. a.b.nothing.quill. other.";
     let ends = [absent(&|hash| hash < first), absent(&|hash| hash > last)];
     let mut questions = Vec::new();
     for qname in names.split(' ').chain(ends.iter().map(String::as_str)) {
-        for qtype in [Rtype::A, Rtype::NS, Rtype::DS, Rtype::SOA, Rtype::MX, Rtype::TXT] {
+        for qtype in
+            [Rtype::A, Rtype::NS, Rtype::DS, Rtype::SOA, Rtype::MX, Rtype::TXT, Rtype::RRSIG]
+        {
             let versioned = with_opt(plain(qname, qtype), 512, DO, &[0, 19, 0, 0]);
             questions.extend([plain(qname, qtype), dnssec(qname, qtype), versioned]);
         }
@@ -68,64 +108,183 @@ fn questions(zone: &Snapshot) -> Vec<Vec<u8>> {
 
 #[test]
 fn a_proof_gives_the_bytes_that_the_replica_would_have_sent() {
-    let zone = snapshot("quill.", "");
-    let verifier = verifier(&zone);
-    for question in questions(&zone) {
-        let query = Query::parse(&question).unwrap();
-        let asked = Ask { wants: Wants::Proof, min_height: 0 }.query(9, &query);
-        let reply = carry(&asked, &Body::Proof(prove(&zone, &asked).into()), Transport::Tcp);
-        let Body::Proof(proof) = Evidence::parse(&reply).unwrap().body else { panic!("a digest") };
-        let proven = proof.verify(&verifier, &query).unwrap();
-        assert_eq!(proven.digest(), digest(&zone, &asked));
-        for transport in [Transport::Udp, Transport::Tcp] {
-            let mut buffer = vec![0; TCP_REPLY_BYTES];
-            let mut reply = Reply::new(&query, transport, &mut buffer);
-            proven.answer(&mut reply);
-            let length = reply.finish();
-            let direct = exchange(&zone, transport, &question).unwrap();
-            assert_eq!(&buffer[..length], direct.message.as_slice());
+    for zone in both_forms("quill.", GLUE) {
+        let verifier = verifier(&zone);
+        for question in questions(&zone) {
+            let query = Query::parse(&question).unwrap();
+            let asked = Ask { wants: Wants::Proof, min_height: 0 }.query(9, &query);
+            let reply = carry(&asked, &Body::Proof(prove(&zone, &asked).into()), Transport::Tcp);
+            let Body::Proof(proof) = Evidence::parse(&reply).unwrap().body else { panic!() };
+            let proven = proof.verify(&verifier, &query).unwrap();
+            assert_eq!(proven.digest(), digest(&zone, &asked));
+            for transport in [Transport::Udp, Transport::Tcp] {
+                let direct = exchange(&zone, transport, &question).unwrap();
+                assert_eq!(answer_of(&proven, &question, transport), direct.message.as_slice());
+            }
         }
     }
 }
 
 #[test]
 fn no_other_leaves_of_the_version_make_up_for_one_that_is_left_out() {
-    let zone = snapshot("quill.", "");
-    let verifier = verifier(&zone);
-    let mut omissions = 0;
+    for zone in both_forms("quill.", "") {
+        let (verifier, mut all, mut omissions) = (verifier(&zone), all_shown(&zone), 0);
+        all.dedup_by_key(|leaf| leaf.key);
+        for question in questions(&zone) {
+            let honest = prove(&zone, &question);
+            let own = |leaf: &ProvenLeaf| honest.leaves.iter().find(|it| it.key == leaf.key);
+            let all = Vec::from_iter(all.iter().map(|leaf| own(leaf).unwrap_or(leaf).clone()));
+            for needed in &honest.leaves {
+                for mut leaves in [honest.leaves.clone(), all.clone()] {
+                    leaves.retain(|leaf| leaf.key != needed.key);
+                    let error = verify(&verifier, Proof { leaves, ..honest.clone() }, &question);
+                    assert_eq!(error.err(), Some(ProofError::Omission));
+                    omissions += 1;
+                }
+            }
+        }
+        assert!(omissions > 500);
+    }
+}
+
+#[test]
+fn no_hidden_part_changes_an_answer_or_a_digest() {
+    let zone = snapshot("quill.", GLUE);
+    let (verifier, all, mut outcomes) = (verifier(&zone), all_shown(&zone), [0, 0]);
     for question in questions(&zone) {
-        let honest = prove(&zone, &question);
-        for needed in &honest.leaves {
-            let all = zone.trie().iter().map(|(key, _)| leaf_of(&zone, key)).collect();
-            for mut leaves in [honest.leaves.clone(), all] {
-                leaves.retain(|leaf| leaf.key != needed.key);
-                let error = verify(&verifier, Proof { leaves, ..honest.clone() }, &question).err();
-                assert_eq!(error, Some(ProofError::Omission));
-                omissions += 1;
+        let (honest, direct) = (prove(&zone, &question), ask_over_tcp(&zone, &question));
+        for (at, leaf) in honest.leaves.iter().enumerate() {
+            for other in all.iter().filter(|it| it.key == leaf.key && *it != leaf) {
+                let mut proof = honest.clone();
+                proof.leaves[at] = other.clone();
+                let outcome = verify(&verifier, proof, &question);
+                outcomes[usize::from(outcome.is_ok())] += 1;
+                match outcome {
+                    Err(error) => assert_eq!(error, ProofError::Omission),
+                    Ok(proven) => {
+                        assert_eq!(answer_of(&proven, &question, Transport::Tcp), direct);
+                        assert_eq!(proven.digest(), digest(&zone, &question));
+                    }
+                }
             }
         }
     }
-    assert!(omissions > 500);
+    assert!(outcomes.iter().all(|count| *count > 100), "{outcomes:?}");
+
+    let proven = |question: &[u8]| verify(&verifier, prove(&zone, question), question).unwrap();
+    let of_ds = proven(&dnssec("secure.quill.", Rtype::DS));
+    let referral = answer_of(&of_ds, &plain("secure.quill.", Rtype::A), Transport::Tcp);
+    assert_eq!(Answer::parse(&referral).rcode(), OptRcode::SERVFAIL);
+}
+
+fn ask_over_tcp(zone: &Snapshot, question: &[u8]) -> Vec<u8> {
+    exchange(zone, Transport::Tcp, question).unwrap().message.as_slice().to_vec()
+}
+
+#[test]
+fn a_proof_has_no_label_or_address_that_the_plain_answer_lacks() {
+    let has = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).any(|it| it == part);
+    let labels = "mail plain secure spare sibling missing shop deep hoster example nic hostmaster \
+        stray nowhere third fourth hidden3 hidden4 _seal";
+    let labels = labels.split(' ').map(|it| [&[it.len() as u8], it.as_bytes()].concat());
+    let secrets = Vec::from_iter(labels.chain((1..=4).map(|host| vec![198, 51, 100, host])));
+    let leaks = |zone: &Snapshot| {
+        let mut leaks = Vec::new();
+        for question in questions(zone) {
+            let (proof, answer) = (prove(zone, &question), ask_over_tcp(zone, &question));
+            let proof = Body::Proof(proof.into()).encode();
+            leaks.extend(secrets.iter().filter(|it| has(&proof, it) && !has(&answer, it)));
+        }
+        leaks
+    };
+    let [salted, whole] = both_forms("quill.", GLUE);
+    assert_eq!(leaks(&salted), [] as [&Vec<u8>; 0]);
+    assert!(leaks(&whole).len() > 1_000);
+}
+
+/// Whatever a stranger could calculate for a guess is the same under every salt.
+#[test]
+fn no_hash_that_depends_on_an_owner_or_on_hidden_glue_can_be_calculated_without_the_salt() {
+    let zone = snapshot("quill.", GLUE);
+    let changed = Trie::default().with_salt(zone.trie().salt()).apply(&Changes::from_iter(
+        zone.trie().iter().map(|(key, value)| {
+            let mut node = Node { owner: Owner(2), ..Node::decode(value) };
+            let hidden = node.glue.iter_mut().filter(|it| it.name == name("hidden3.secure.quill."));
+            hidden.for_each(|it| it.rdata = vec![203, 0, 113, 3].into());
+            (*key, Some(node.encode()))
+        }),
+    ));
+    let others =
+        [changed, zone.trie().with_salt(Some(Salt([1; 32])))].map(|it| resealed(&zone, it));
+    let mut differences = 0;
+    for question in questions(&zone).iter().filter(|it| !it[12..].starts_with(b"\x05third")) {
+        let leaves = |zone| borsh::to_vec(&prove(zone, question).leaves).unwrap();
+        let (own, [guessed, unsalted]) = (leaves(&zone), others.each_ref().map(leaves));
+        assert_eq!((own.len(), own.len()), (guessed.len(), unsalted.len()));
+        for at in (0..own.len()).filter(|at| own[*at] != guessed[*at]) {
+            let around = at.saturating_sub(4)..own.len().min(at + 5);
+            assert_ne!(own[around.clone()], unsalted[around]);
+            differences += 1;
+        }
+        assert_eq!(digest(&zone, question), digest(&others[0], question));
+    }
+    assert!(differences > 10_000);
+}
+
+#[test]
+fn the_salted_hash_takes_any_bytes_and_covers_every_bit_of_a_leaf() {
+    let (zone, mut roots, mut count) = (snapshot("quill.", GLUE), HashSet::new(), 0);
+    let empty = Trie::default().with_salt(zone.trie().salt());
+    for cut in ["quill.", "secure.quill.", "deep.quill."] {
+        let key = nsec3::hash(name(cut).as_slice());
+        let value = zone.trie().get(&key).unwrap();
+        let flipped = (0..8 * value.len()).map(|bit| {
+            let mut changed = value.to_vec();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            changed
+        });
+        for value in flipped.chain((0..=value.len()).map(|length| value[..length].to_vec())) {
+            roots.insert(empty.apply(&[(key, Some(value.into()))].into()).root());
+            count += 1;
+        }
+    }
+    assert_eq!(roots.len(), count);
 }
 
 #[test]
 fn no_bit_of_a_proof_can_be_changed_and_no_part_cut_off() {
-    let zone = snapshot("quill.", "");
-    let (verifier, question) = (verifier(&zone), dnssec("plain.quill.", Rtype::NS));
-    let honest = Body::Proof(prove(&zone, &question).into()).encode();
-    let passes = |bytes: &[u8]| match borsh::from_slice(bytes) {
-        Ok(Body::Proof(proof)) => verify(&verifier, *proof, &question).is_ok(),
-        _ => false,
-    };
-    // This also puts the true seal in the cache, beside which the false ones must fail.
-    assert!(passes(&honest));
-    for bit in 0..8 * honest.len() {
-        let mut changed = honest.clone();
-        changed[bit / 8] ^= 1 << (bit % 8);
-        assert!(!passes(&changed), "bit {bit}");
+    let cuts = ["plain.quill.", "fourth.quill.", "stray.quill.", "absent.quill."];
+    let [salted, whole] = both_forms("quill.", GLUE);
+    for (zone, cut) in cuts.map(|cut| (&salted, cut)).into_iter().chain([(&whole, cuts[0])]) {
+        let (verifier, question) = (verifier(zone), dnssec(cut, Rtype::NS));
+        let honest = Body::Proof(prove(zone, &question).into()).encode();
+        let passes = |bytes: &[u8]| match borsh::from_slice(bytes) {
+            Ok(Body::Proof(proof)) => verify(&verifier, *proof, &question).is_ok(),
+            _ => false,
+        };
+        // This also puts the true seal in the cache, beside which the false ones must fail.
+        assert!(passes(&honest));
+        for bit in 0..8 * honest.len() {
+            let mut changed = honest.clone();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            assert!(!passes(&changed), "bit {bit}");
+        }
+        let reply = carry(&question, &borsh::from_slice(&honest).unwrap(), Transport::Tcp);
+        assert!((0..reply.len()).all(|length| Evidence::parse(&reply[..length]).is_err()));
     }
-    let reply = carry(&question, &borsh::from_slice(&honest).unwrap(), Transport::Tcp);
-    assert!((0..reply.len()).all(|length| Evidence::parse(&reply[..length]).is_err()));
+}
+
+#[test]
+fn what_a_proof_tells_of_a_name_changes_with_its_hidden_records_too() {
+    let told = |more: &str, qtype| {
+        let (zone, question) = (snapshot("quill.", more), dnssec("secure.quill.", qtype));
+        let proven = verify(&verifier(&zone), prove(&zone, &question), &question).unwrap();
+        let told = proven.records_told(&Query::parse(&question).unwrap());
+        told[0].1.as_ref().unwrap().records.clone()
+    };
+    assert_eq!(told("", Rtype::DS), told("new NS ns.example.", Rtype::NS));
+    assert_ne!(told("", Rtype::DS), told("secure NS ns.example.", Rtype::DS));
+    assert_ne!(told("", Rtype::DS), told("spare.secure A 192.0.2.9", Rtype::DS));
 }
 
 #[test]
@@ -137,7 +296,7 @@ fn each_kind_of_lie_has_its_name() {
         lie(&mut proof);
         verify(&verifier, proof, &question).err()
     };
-    let of_later = |leaf: &mut ProvenLeaf| *leaf = leaf_of(&later, &leaf.key);
+    let of_later = |leaf: &mut ProvenLeaf| *leaf = prove(&later, &question).leaves.remove(1);
     assert_eq!(error(&|_| {}), None);
     assert_eq!(error(&|proof| proof.seal.claim.time_ms += 1), Some(ProofError::BadSeal));
     let unfinished = sign(Claim { whole: false, ..zone.seal().claim }, &zone);
@@ -238,28 +397,28 @@ fn the_vectors_of_the_document_hold() {
 /// `host` has its own server, whose name sorts last, and glue for `siblings` other delegations.
 fn with_hoster(siblings: usize) -> String {
     let sibling = |i| format!("d{i} NS ns{i}.host\nns{i}.host A 192.0.2.1\nns{i}.host AAAA ::1\n");
-    "host NS zz.host\nzz.host A 192.0.2.2\n".to_owned()
+    "client NS zz.host\nhost NS zz.host\nzz.host A 192.0.2.2\n".to_owned()
         + &String::from_iter((0..siblings).map(sibling))
 }
 
 #[test]
 fn a_delegation_with_much_glue_for_others_is_proven_without_that() {
-    for siblings in [300, 500, 900, 1_500] {
-        let zone = snapshot("quill.", &with_hoster(siblings));
+    for zone in [300, 500, 900, 1_500].iter().flat_map(|it| both_forms("quill.", &with_hoster(*it)))
+    {
         let (own, other) = (dnssec("host.quill.", Rtype::NS), dnssec("d7.quill.", Rtype::NS));
         let proven = |question: &[u8]| {
             let proof = prove(&zone, question);
             assert!(proof.leaves.iter().all(|leaf| leaf.value.len() < 17_000));
             let proven = verify(&verifier(&zone), proof, question).unwrap();
             assert_eq!(proven.digest(), digest(&zone, question));
-            let (query, mut buffer) = (Query::parse(question).unwrap(), vec![0; TCP_REPLY_BYTES]);
-            let mut reply = Reply::new(&query, Transport::Tcp, &mut buffer);
-            proven.answer(&mut reply);
-            let length = reply.finish();
-            Answer::parse(&buffer[..length]).outline()
+            Answer::parse(&answer_of(&proven, question, Transport::Tcp)).outline()
         };
         assert!(proven(&own).ends_with("|zz/A]"));
         assert_eq!(proven(&other).replace("|]", "|ns7/A ns7/AAAA]"), ask(&zone, &other).outline());
+        assert!(proven(&dnssec("client.quill.", Rtype::NS)).ends_with("|zz/A]"));
+        if zone.trie().salt().is_some() {
+            continue;
+        }
 
         let honest = prove(&zone, &own);
         let large = honest.leaves.iter().position(|leaf| leaf.value.len() > 16_000).unwrap();
@@ -283,9 +442,11 @@ fn the_most_glue_of_its_own_is_within_what_a_proof_shows_of_a_large_delegation()
         let others = (0..900).map(|i| format!("{i:063}.h A 192.0.2.1\n"));
         String::from_iter((0..own).map(glue).chain(others)) + "h NS h\n"
     };
-    let (zone, question) = (snapshot(".", &records(932)), dnssec("h.", Rtype::NS));
-    let proven = verify(&verifier(&zone), prove(&zone, &question), &question).unwrap();
-    assert_eq!(proven.digest(), digest(&zone, &question));
+    for zone in both_forms(".", &records(932)) {
+        let question = dnssec("h.", Rtype::NS);
+        let proven = verify(&verifier(&zone), prove(&zone, &question), &question).unwrap();
+        assert_eq!(proven.digest(), digest(&zone, &question));
+    }
     let more = format!("{}{}", crate::zones::APEX, records(933));
     let refusal = septet_zone::import(&name("."), "z", more.as_bytes(), |_| Default::default());
     assert!(refusal.err().unwrap().to_string().contains("shown only 14000"));

@@ -14,7 +14,7 @@ use septet_ledger::{
     handover::{MAX_SEGMENTS, segment_file_name},
 };
 use septet_zone::{
-    Seal, ZoneKey, seal,
+    Salt, Seal, ZoneKey, seal,
     trie::{Hash, Path, Prefix, Segment, Trie},
 };
 use std::{
@@ -23,7 +23,9 @@ use std::{
     sync::{Arc, Weak},
 };
 
-const MAGIC: [u8; 8] = *b"septseg1";
+const PLAIN_MAGIC: [u8; 8] = *b"septseg1";
+/// The salt follows the header.
+const SALTED_MAGIC: [u8; 8] = *b"septseg2";
 /// So many are opened ahead of the threads that check them.
 const WAVE: usize = 32;
 /// A wave also ends at this size and a quarter of what has been found sound. So false segments take
@@ -137,11 +139,15 @@ impl Segments {
         bytes: Bytes,
     ) -> Option<Arc<Segment>> {
         let mut rest = &bytes[..];
-        let header = Header::deserialize(&mut rest).ok().filter(|header| {
-            (header.magic, header.prefix) == (MAGIC, prefix)
-                && header.seal.verify(&cluster.origin, key)
-        })?;
-        let segment = Arc::new(Segment::decode(name, prefix, bytes.slice_ref(rest))?);
+        let header = Header::deserialize(&mut rest)
+            .ok()
+            .filter(|header| header.prefix == prefix && header.seal.verify(&cluster.origin, key))?;
+        let salt = match header.magic {
+            PLAIN_MAGIC => None,
+            SALTED_MAGIC => Some(Salt::deserialize(&mut rest).ok()?),
+            _ => return None,
+        };
+        let segment = Arc::new(Segment::decode(name, prefix, bytes.slice_ref(rest), salt)?);
         let zone_root = header.path.root_of_part(prefix, segment.entries().hash_of(prefix))?;
         (seal::root(&zone_root, &header.books_root) == header.seal.claim.root).then(|| {
             self.checked.lock().insert((prefix, name), Arc::downgrade(&segment));
@@ -158,7 +164,9 @@ impl Segments {
     ) -> anyhow::Result<()> {
         let (zone, books_root) = (&version.state().zone, version.state().books.root());
         let (path, seal) = (zone.prove_part(prefix), version.seal().clone());
-        let mut bytes = borsh::to_vec(&Header { magic: MAGIC, prefix, path, books_root, seal })?;
+        let magic = if zone.salt().is_some() { SALTED_MAGIC } else { PLAIN_MAGIC };
+        let mut bytes = borsh::to_vec(&Header { magic, prefix, path, books_root, seal })?;
+        bytes.extend(zone.salt().iter().flat_map(|salt| salt.0));
         zone.write_segment(prefix, &mut bytes);
         let name = self.files.write(&bytes).context("cannot write a segment: is the disk full?")?;
         if !self.files.can_map(bytes.len()) {
@@ -176,7 +184,7 @@ impl Segments {
 
     /// The segments of `zone` whose links would survive a loss of power.
     pub(in crate::store) fn durable(&self, zone: &Trie) -> anyhow::Result<Vec<Arc<Segment>>> {
-        let mut segments = if self.files.can_write() { zone.segments() } else { Vec::new() };
+        let mut segments = if self.files.can_write() { zone.usable_segments() } else { Vec::new() };
         if !segments.is_empty() {
             let names =
                 BTreeSet::from_iter(self.files.list().context("cannot flush the segments")?);

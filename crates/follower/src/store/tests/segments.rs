@@ -194,3 +194,41 @@ fn no_byte_of_a_segment_is_free_and_false_listings_cost_little() {
     names.iter().for_each(|(_, name)| flip(*name, 100));
     assert_eq!(load(&names), (0, 32));
 }
+
+#[test]
+fn segments_from_before_the_raise_last_until_an_image_builds_on_new_ones() {
+    let mut log = Log::serving_at(septet_ledger::Level(8), 1, 300);
+    while log.idle(1_000).is_none() {}
+    let dir = tempfile::tempdir().unwrap();
+    let (files, before) = (predecessor(dir.path(), &log), log.versions.len());
+    let old = files.list().unwrap();
+    log.raise();
+    let reopen = |rewrites: bool| {
+        let (segments, problems) = (Segments::new(files.clone()), Problems::default());
+        let (loader, log) = (Loader { segments: Some(&segments), ..loader(&log) }, &log);
+        let segments = segments.clone();
+        runner(dir.path()).start(|ctx| async move {
+            let opened =
+                Store::open(ctx.child("store"), LIMITS, Room::unknown(), loader, 0, &problems);
+            let (mut store, Found::Sealed(found)) = opened.await.unwrap() else { panic!() };
+            assert!(problems.list().is_empty());
+            let missing = log.versions[before..].iter().filter(|it| it.0.height() > found.height());
+            let steps = Vec::from_iter(missing.map(|(it, step)| (it.height(), encode(step))));
+            store.journal.append(&steps).await.unwrap();
+            if rewrites {
+                assert!(round(&segments, log, &found).run(&ctx, Occasion::Grown).await.unwrap());
+                store.replace(&found).await.unwrap();
+            }
+            found.state().zone.clone()
+        })
+    };
+    assert_eq!(reopen(false).salt(), None);
+    for rewrites in [false, false, true] {
+        assert_eq!(files.list().unwrap(), old);
+        assert_eq!(reopen(rewrites).root(), log.state().zone.root());
+    }
+    let zone = reopen(false);
+    assert!(zone.salt().is_some() && zone.root() == log.state().zone.root());
+    assert_eq!(Trie::from_segments(zone.usable_segments()).root(), zone.root());
+    assert!(files.list().unwrap().iter().all(|name| !old.contains(name)));
+}

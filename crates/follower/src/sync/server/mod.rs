@@ -349,7 +349,7 @@ impl Server {
     ) -> Option<Reply> {
         let version = pinned.filter(|version| version.height() == height)?;
         let reply = super::part(version, place, digests, self.chunk_bytes);
-        if let Reply::Chunk(chunk) | Reply::Patch(_, chunk) = &reply {
+        if let Reply::Chunk(_, chunk) | Reply::Patch(_, _, chunk) = &reply {
             self.transfers.allowance.spend(ctx, chunk.len()).await;
         }
         Some(reply)

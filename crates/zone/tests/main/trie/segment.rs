@@ -17,7 +17,7 @@ fn quarters(trie: &Trie) -> (Vec<Arc<Segment>>, Vec<Bytes>) {
     let prefixes = (0..4).map(|quarter| Prefix::new(&[quarter << 6; 20], 2));
     let segment = |prefix| {
         let bytes = Bytes::from(bytes_of(trie, prefix));
-        (Arc::new(Segment::decode(0, prefix, bytes.clone()).unwrap()), bytes)
+        (Arc::new(Segment::decode(0, prefix, bytes.clone(), None).unwrap()), bytes)
     };
     prefixes.filter(|prefix| trie.chunk_bytes(*prefix) > 0).map(segment).unzip()
 }
@@ -72,7 +72,7 @@ fn the_hash_covers_every_byte_of_a_segment() {
         let trie = Trie::from_sorted(Vec::from_iter(entries));
         let bytes = bytes_of(&trie, Prefix::ALL);
         let passes = |bytes: Vec<u8>| {
-            Segment::decode(0, Prefix::ALL, bytes.into())
+            Segment::decode(0, Prefix::ALL, bytes.into(), None)
                 .is_some_and(|segment| segment.entries().root() == trie.root())
         };
         assert!(passes(bytes.clone()) && !passes([&bytes[..], &[0]].concat()));
@@ -89,9 +89,9 @@ fn the_same_entries_in_other_buckets_or_under_another_prefix_are_refused() {
     let trie = Trie::from_sorted([([0x10; 20], [1]), ([0x90; 20], [2])]);
     let halves = Prefix::ALL.halves().unwrap();
     let split = halves.map(|half| bytes_of(&trie, half)).concat();
-    assert!(Segment::decode(0, Prefix::ALL, split.into()).is_none());
+    assert!(Segment::decode(0, Prefix::ALL, split.into(), None).is_none());
     for half in halves {
-        assert!(Segment::decode(0, half, bytes_of(&trie, Prefix::ALL).into()).is_none());
+        assert!(Segment::decode(0, half, bytes_of(&trie, Prefix::ALL).into(), None).is_none());
         assert_eq!(trie.prove_part(half).root_of_part(half, trie.hash_of(half)), Some(trie.root()));
     }
 }
@@ -101,5 +101,5 @@ fn keys_that_collide_cannot_make_a_segment_take_many_times_its_size() {
     let key = |group: u8, last: u8| std::array::from_fn(|at| if at < 19 { group } else { last });
     let entries = (0..=255).flat_map(|group| (0..33).map(move |last| (key(group, last), [])));
     let bytes = bytes_of(&Trie::from_sorted(entries), Prefix::ALL);
-    assert!(Segment::decode(0, Prefix::ALL, bytes.into()).is_none());
+    assert!(Segment::decode(0, Prefix::ALL, bytes.into(), None).is_none());
 }

@@ -33,7 +33,7 @@ impl Transfer {
             } else {
                 let chunk = source.chunk(part);
                 assert_eq!(chunk.len(), source.chunk_bytes(part));
-                let subtree = Subtree::decode(part, &chunk).unwrap();
+                let subtree = Subtree::decode(part, &chunk, None).unwrap();
                 assert_eq!(subtree.hash(), hash);
                 let before = self.new.len();
                 self.new = self.new.graft(subtree);
@@ -84,7 +84,7 @@ fn a_graft_replaces_exactly_its_prefix() {
             model.retain(|key, _| !is_under(prefix, key));
             model.extend(other.into_iter().filter(|(key, _)| is_under(prefix, key)));
             assert_holds(&trie.graft(donor.subtree(prefix)), &model);
-            let grafted = trie.graft(Subtree::decode(prefix, &donor.chunk(prefix)).unwrap());
+            let grafted = trie.graft(Subtree::decode(prefix, &donor.chunk(prefix), None).unwrap());
             assert_holds(&grafted, &model);
             probe_after_change(&grafted, model, &mut source);
         }
@@ -140,7 +140,7 @@ fn encodings_have_their_limits() {
 fn a_false_chunk_is_refused_or_has_another_hash() {
     let entry = |byte: u8| [&[byte; 20][..], &[3, 0, 0, 0], b"abc"].concat();
     let prefix = Prefix::new(&[0; 20], 3);
-    let decode = |chunk: &[u8]| Subtree::decode(prefix, chunk).map(|subtree| subtree.hash());
+    let decode = |chunk: &[u8]| Subtree::decode(prefix, chunk, None).map(|subtree| subtree.hash());
     assert_eq!(decode(&[entry(2), entry(1)].concat()), Err(ChunkError::OutOfOrder));
     assert_eq!(decode(&[entry(1), entry(1)].concat()), Err(ChunkError::OutOfOrder));
     assert_eq!(decode(&[entry(1), entry(32)].concat()), Err(ChunkError::OutsidePrefix));

@@ -60,7 +60,7 @@ fn play(
 
 /// Outlines come at once, so that it is given chunks. Those never stop coming, and never end.
 fn drip(_: Question, reply: Vec<u8>, asker: &mut TcpStream) -> io::Result<()> {
-    if !matches!(borsh::from_slice(&reply[4..])?, Reply::Chunk(_)) {
+    if !matches!(borsh::from_slice(&reply[4..])?, Reply::Chunk(..)) {
         return asker.write_all(&reply);
     }
     reply.chunks(16).try_for_each(|drop| {
