@@ -27,6 +27,7 @@ use anyhow::bail;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
 use septet_ledger::{SealedPauses, Site, Summary, Version};
+use septet_protocol::Table;
 use septet_zone::{
     Claim,
     trie::{Subtree, Trie},
