@@ -208,7 +208,12 @@ impl Follower {
     /// Incarnation 1 of site 7, whose uptime stands still, and whose zone has so many delegations.
     #[cfg(test)]
     pub(crate) fn for_test(delegations: usize) -> Self {
-        let cluster = septet_ledger::testing::Log::new(1, delegations).cluster;
+        Self::for_test_in(septet_ledger::testing::Log::new(1, delegations).cluster)
+    }
+
+    /// The same in any cluster.
+    #[cfg(test)]
+    pub(crate) fn for_test_in(cluster: Arc<septet_ledger::Cluster>) -> Self {
         let (uptime, date) = (Arc::new(Duration::default), Arc::new(std::time::SystemTime::now));
         let node = Node { incarnation: 1, ..Node::new(cluster, 7, uptime, date).unwrap() };
         Self::new(node, Arc::default(), Reader::default())

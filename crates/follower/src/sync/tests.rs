@@ -274,7 +274,9 @@ fn a_replica_that_has_missed_the_raise_fetches_little_and_blames_nobody() {
     let raised = Arc::new(log.versions.last().unwrap().0.clone());
     Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
         let cast: Vec<_> = (1..=6).map(|site| (site, 1, Play::Ahead)).collect();
-        let transfers = stage(&ctx, &[old.clone(), old.clone(), raised.clone()], &cast).await;
+        let transfers = crate::Follower::for_test_in(log.cluster).transfers;
+        transfers.chain.sealed.set(Some(old.clone()));
+        open_ports(&ctx, &[old.clone(), old.clone(), raised.clone()], &cast).await;
         let septet_ledger::State { zone, books, .. } = old.state().clone();
         let (mut fetcher, mut tries) = (Fetcher::default(), [zone, books]);
         let fetched = fetcher.newer_than(&ctx, &transfers, old.height(), &mut tries, |_| async {});

@@ -3,6 +3,8 @@
 //! The layouts here are frozen, and use no type of the product. Each must fit both the reply that
 //! an old site gave and the one that a new site gives to the same request. An old site's signatures
 //! must also verify today, so what is signed has not changed either.
+//!
+//! The exceptions are the salted leaves of level 9, in proofs and exports. An old client must refuse those.
 
 use super::{resume, take_ports, unpack, unpack_of};
 use crate::harness::{Machine, wait_for};
@@ -88,8 +90,23 @@ fn next<T: BorshDeserialize>(rest: &mut &[u8]) -> T {
     T::deserialize(rest).unwrap()
 }
 
+/// Whether the path of a whole leaf leads to the root in a proof's seal.
+fn is_proven_whole(proof: &[u8], books_root: &Hash, (key, leaf, path): &Proven) -> bool {
+    let first = blake3::keyed_hash(b"septet trie format 1: leaf hash.", &[key, &leaf[..]].concat());
+    let zone_root = path.iter().enumerate().rev().fold(first.into(), |own: Hash, (at, other)| {
+        let pair = if key[at / 8] << (at % 8) < 0x80 { [own, *other] } else { [*other, own] };
+        blake3::keyed_hash(b"septet trie format 1: inner hash", pair.as_flattened()).into()
+    });
+    let (.., root): (u8, u64, u32, u64, Hash, Hash) = next(&mut { proof });
+    blake3::derive_key("septet version root 1", &[zone_root, *books_root].concat()) == root
+}
+
 /// Reads a reply as an old client does, and gives what must be the same in every release.
-fn read<Seal: BorshDeserialize>(exchange: &str, reply: &mut impl BufRead) -> Option<String> {
+fn read<Seal: BorshDeserialize>(
+    exchange: &str,
+    is_salted: bool,
+    reply: &mut impl BufRead,
+) -> Option<String> {
     let body = match exchange {
         // A ServerHello, in a record of any length.
         "tls-hello" => take(reply, 6),
@@ -107,9 +124,10 @@ fn read<Seal: BorshDeserialize>(exchange: &str, reply: &mut impl BufRead) -> Opt
         "digest" => from_slice::<(u8, u64, Hash)>(&body).unwrap().0.to_string(),
         "proof" => {
             type Proof<S> = (u8, (S, Hash), Vec<Hash>, Vec<Proven>, Proven);
-            let (kind, _, roster, leaves, pauses): Proof<Seal> = from_slice(&body).unwrap();
+            let (kind, (_, books), roster, leaves, pauses): Proof<Seal> = from_slice(&body).unwrap();
             from_slice::<Pauses>(&pauses.1).unwrap();
-            let leaves = Vec::from_iter(leaves.iter().map(|(key, leaf, _)| (key, leaf.len())));
+            assert!(leaves.iter().all(|it| is_proven_whole(&body, &books, it) != is_salted));
+            let leaves = Vec::from_iter(leaves.iter().map(|(key, ..)| key));
             format!("{:?}", (kind, roster.len(), leaves, pauses.0))
         }
         "seal" => {
@@ -120,19 +138,22 @@ fn read<Seal: BorshDeserialize>(exchange: &str, reply: &mut impl BufRead) -> Opt
             )
         }
         "keys" => format!("{:?}", from_slice::<Vec<([u8; 20], Hash, Spans)>>(&body).unwrap()),
-        "zone" => read_zone::<Seal>(&mut &body[..]),
+        "zone" => read_zone::<Seal>(&mut &body[..], is_salted),
         _ => read_status(&json()),
     })
 }
 
-/// The format and length of the image, which follows from the layout of every leaf, and the accounts.
-fn read_zone<Seal: BorshDeserialize>(body: &mut &[u8]) -> String {
-    let (_, format): ((Seal, Hash), [u8; 12]) = next(body);
+/// The length of the image, which follows from the layout of every leaf, and the accounts.
+fn read_zone<Seal: BorshDeserialize>(body: &mut &[u8], is_salted: bool) -> String {
+    let (_, magic, format): ((Seal, Hash), [u8; 8], u32) = next(body);
+    // An old client stops at any format but 1.
+    assert_eq!(format, 1 + u32::from(is_salted));
+    let _salt = is_salted.then(|| next::<Hash>(body));
     let (chunks, _checksum): (Vec<([u8; 21], Hash, u64)>, Hash) = next(body);
     let image = take(body, chunks.iter().map(|chunk| chunk.2 as usize).sum());
     let accounts = next::<Vec<Proven>>(body).into_iter();
     let accounts = accounts.map(|(key, value, _)| (key, from_slice::<Account>(&value).unwrap()));
-    format!("{:?}", (format, image.len(), BTreeMap::from_iter(accounts)))
+    format!("{:?}", (magic, image.len(), BTreeMap::from_iter(accounts)))
 }
 
 /// An old client skips new fields, but not in `settings`, and knows no other `state`.
@@ -173,7 +194,11 @@ fn so_can_those_of_0_2_0() {
 fn replay_all<Seal: BorshDeserialize>(machine: Machine) {
     let _ports = take_ports();
     let _up = resume(&machine);
-    let site = Cluster::load(machine.path("c/cluster.json")).unwrap().replicas.remove(0);
+    let cluster = Cluster::load(machine.path("c/cluster.json")).unwrap();
+    let site = &cluster.replicas[0];
+    wait_for("the raise", || {
+        septet_client::fetch(&cluster, Default::default(), |_| {}).ok()?.snapshot.trie().salt()
+    });
     let replay = |exchange: &str| {
         let mut request = recorded(&machine, exchange, "request");
         if exchange == "update" {
@@ -185,9 +210,9 @@ fn replay_all<Seal: BorshDeserialize>(machine: Machine) {
             let mut stream = TcpStream::connect(port).unwrap();
             stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
             stream.write_all(&request).unwrap();
-            read::<Seal>(exchange, &mut BufReader::new(stream))
+            read::<Seal>(exchange, true, &mut BufReader::new(stream))
         });
-        let old = read::<Seal>(exchange, &mut &recorded(&machine, exchange, "reply")[..]);
+        let old = read::<Seal>(exchange, false, &mut &recorded(&machine, exchange, "reply")[..]);
         assert_eq!(Some(reply), old, "{exchange}");
     };
     OVER_HTTP.into_iter().chain(OVER_DNS).for_each(replay);
