@@ -69,8 +69,11 @@ impl Options {
 /// The files of `septet-lab zone`.
 #[derive(clap::Args)]
 pub struct ZoneOptions {
-    /// Its delegations
+    /// Its delegations, besides those of hosters
+    #[arg(value_parser = value_parser!(u32).range(..=i64::from(Zone::MAX_SIZE)))]
     size: u32,
+    #[command(flatten)]
+    makeup: crate::zone::Makeup,
     /// Write the file of their owners too
     #[arg(long, value_name = "FILE")]
     owners: Option<PathBuf>,
@@ -83,8 +86,10 @@ pub struct ZoneOptions {
 }
 
 /// Prints the zone.
-pub fn write_zone(ZoneOptions { size, owners, registrars, bulk }: ZoneOptions) -> Result<()> {
-    let zone = Zone { registrars, ..Zone::new(size) };
+pub fn write_zone(
+    ZoneOptions { size, makeup, owners, registrars, bulk }: ZoneOptions,
+) -> Result<()> {
+    let zone = Zone { registrars, makeup, ..Zone::new(size) };
     zone.write(io::stdout().lock())?;
     let Some(path) = owners else { return Ok(()) };
     let owners = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;

@@ -15,8 +15,12 @@ use serde::Serialize;
 #[derive(clap::Args, Clone, Debug, Serialize)]
 pub struct Options {
     /// Delegations in the zone
-    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = value_parser!(u32).range(1..=i64::from(Zone::MAX_SIZE)))]
     pub size: u32,
+    /// What they are like
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub makeup: crate::zone::Makeup,
     /// How long the load lasts
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,
@@ -169,6 +173,11 @@ impl Options {
     }
 
     pub(super) fn zone(&self) -> Zone {
-        Zone { registrars: self.registrars, seed: self.seed, ..Zone::new(self.size) }
+        Zone {
+            registrars: self.registrars,
+            seed: self.seed,
+            makeup: self.makeup,
+            ..Zone::new(self.size)
+        }
     }
 }

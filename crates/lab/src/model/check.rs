@@ -89,7 +89,8 @@ fn negative(rcode: Rcode, mut soa: Record, denial: Denial) -> Expected {
 /// RFC 4035, section 3.1.4.
 fn referral(delegation: &Delegation, dnssec: bool) -> Expected {
     let authority: &[Rtype] = if dnssec { &[Rtype::NS, Rtype::DS] } else { &[Rtype::NS] };
-    let glue = records(delegation, &[Rtype::A, Rtype::AAAA]);
+    let mut glue = records(delegation, &[Rtype::A, Rtype::AAAA]);
+    glue.extend(crate::zone::sibling_glue(&delegation.servers).map(|entry| entry.record()));
     Expected {
         rcode: Rcode::NOERROR,
         authoritative: false,

@@ -209,3 +209,22 @@ fn the_generated_zone_has_distinct_names_and_uneven_owners() {
     assert_eq!((1..=10).map(owned).sum::<usize>(), 100_000);
     assert!(owned(1) > 5 * owned(10) && owned(10) > 0);
 }
+
+#[test]
+fn a_real_zone_has_rare_sets_of_servers_sibling_glue_and_its_share_of_ds() {
+    let makeup = septet_lab::zone::Makeup { ds_percent: Some(5), shape: None };
+    let zone = Zone { makeup, ..Zone::new(160_000_000) };
+    let sample = Vec::from_iter((0..zone.size).step_by(8_000).map(|index| zone.delegation(index)));
+    let percent = |count: usize| 100 * count / sample.len();
+    let mut uses = std::collections::HashMap::<_, u32>::new();
+    for delegation in &sample {
+        *uses.entry(Vec::from_iter(delegation.servers.iter().map(|it| &it.name))).or_default() += 1;
+    }
+    let has_sibling = sample.iter().filter(|it| !it.servers[0].sibling_glue.is_empty());
+    assert!((20..50).contains(&percent(uses.values().filter(|count| **count == 1).count())));
+    assert!((55..80).contains(&percent(has_sibling.count())));
+    assert!((4..6).contains(&percent(sample.iter().filter(|it| it.ds.is_some()).count())));
+
+    let same_syllables = (7..Zone::MAX_SIZE).step_by(90_usize.pow(4));
+    assert_eq!(HashSet::<_>::from_iter(same_syllables.map(|index| zone.name(index))).len(), 61);
+}

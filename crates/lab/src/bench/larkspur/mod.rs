@@ -135,6 +135,7 @@ impl Options {
         let part = |full: u32| (f64::from(full) * share).ceil() as u32;
         let registrars = part(FULL_REGISTRARS);
         super::Options {
+            makeup: Default::default(),
             mirrors: None,
             size: self.size.unwrap_or(part(FULL_SIZE)),
             seconds: self.seconds,

@@ -17,7 +17,7 @@ use std::{
 };
 
 /// The rivals' names begin at this index.
-pub(super) const FIRST_NAME: u32 = Zone::NAMES - MAX_NAMES - 10_000;
+pub(super) const FIRST_NAME: u32 = u32::MAX - MAX_NAMES - 10_000;
 const MAX_NAMES: u32 = 10_000_000;
 
 /// At most one kind of rival.

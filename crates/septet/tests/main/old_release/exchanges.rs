@@ -124,7 +124,8 @@ fn read<Seal: BorshDeserialize>(
         "digest" => from_slice::<(u8, u64, Hash)>(&body).unwrap().0.to_string(),
         "proof" => {
             type Proof<S> = (u8, (S, Hash), Vec<Hash>, Vec<Proven>, Proven);
-            let (kind, (_, books), roster, leaves, pauses): Proof<Seal> = from_slice(&body).unwrap();
+            let (kind, (_, books), roster, leaves, pauses): Proof<Seal> =
+                from_slice(&body).unwrap();
             from_slice::<Pauses>(&pauses.1).unwrap();
             assert!(leaves.iter().all(|it| is_proven_whole(&body, &books, it) != is_salted));
             let leaves = Vec::from_iter(leaves.iter().map(|(key, ..)| key));
