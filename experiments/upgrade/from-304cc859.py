@@ -2,7 +2,8 @@
 """Upgrades seven sites and their mirrors from release 0.2.0 under load, and times the pauses.
 
 It follows docs/upgrading.md. The sites have witnesses and the default settings. The registrars run the old
-`septet update`, one guard is old and one is new, and the old `septet-check` judges every answer and update.
+`septet update`, one guard is old and one is new, and `septet-check` judges every answer and update.
+From the raise on, the old guard must give no answer, and the old `export` must fail.
 This needs dnspython, and loopback ports 5300 to 5501. The exit status is 0 if every check has passed.
 """
 import argparse, glob, hashlib, itertools, json, os, shutil, signal, subprocess, sys, tempfile, threading, time
@@ -178,7 +179,7 @@ def main() -> bool:
         time.sleep(0.1)
     for port in answered:
         threading.Thread(target=ask, args=[port], daemon=True).start()
-    recorder = spawn(f"{OLD}-check", "record", *CLUSTER, "--guard", f"127.0.0.1:{PORTS['new guard'][0]}",
+    recorder = spawn(f"{NEW}-check", "record", *CLUSTER, "--guard", f"127.0.0.1:{PORTS['new guard'][0]}",
                      "--history", "history", "--seconds", 900, "--questions", 50)
     time.sleep(WATCH_S)
     backup = run(NEW, "export", *CLUSTER, "--owners", "owners")
@@ -198,13 +199,14 @@ def main() -> bool:
     report("a recovery at level 9", began)
     print("the old status says:", run(OLD, "status", *CLUSTER).stdout.splitlines()[:1])
 
+    assert answered[PORTS["old guard"][0]][-1] < began and run(OLD, "export", *CLUSTER).returncode != 0
     is_over.set()
     recorder.send_signal(signal.SIGINT)
     recorder.communicate()
-    names, exported = [name for _, name in saved], must(OLD, "export", *CLUSTER, "--owners", "owners")
+    names, exported = [name for _, name in saved], must(NEW, "export", *CLUSTER, "--owners", "owners")
     lost = [name for name in names if f"\n{name}" not in exported]
     print(f"{len(names)} saved by `septet update`, lost: {lost}, stale answers: {stale}")
-    verdict = run(f"{OLD}-check", "judge", "--history", "history", "--faults", "faults", "--timing-advisory")
+    verdict = run(f"{NEW}-check", "judge", "--history", "history", "--faults", "faults", "--timing-advisory")
     print(verdict.stdout, verdict.stderr)
     return not (verdict.returncode or lost or stale)
 
