@@ -22,6 +22,9 @@ use crate::{Fact, Leaf, Snapshot};
 /// A denial makes fewer lookups than this, repeats included.
 const USUAL_READS: usize = 12;
 
+/// Parts of leaves, each with its leaf's key.
+type Parts = Vec<(Key, Part<Vec<u8>>)>;
+
 /// Leaves of which a reading can be made: those of a version, or those of a proof.
 pub(super) trait Source: Leaves {
     /// Whether their proofs are [redacted](super::redacted).
@@ -49,7 +52,7 @@ pub struct Reading<'a> {
     /// In order, and each once.
     facts: Vec<Fact>,
     /// The same for the parts that it reads. None unless the zone is salted.
-    parts: Option<Vec<(Key, Part<Vec<u8>>)>>,
+    parts: Option<Parts>,
     shows: Shows,
     /// That of a denial, if the digest covers it.
     serial: Option<u32>,
@@ -198,7 +201,7 @@ struct Recorder<'a, L> {
     leaves: &'a L,
     read: RefCell<Vec<(&'a Key, &'a [u8])>>,
     facts: RefCell<Vec<Fact>>,
-    parts: Option<RefCell<Vec<(Key, Part<Vec<u8>>)>>>,
+    parts: Option<RefCell<Parts>>,
     lacked: Cell<bool>,
     room_bytes: usize,
     hosts: Cell<usize>,
