@@ -59,3 +59,20 @@ Sites within 25 ms get none, although 47% of their denials wait. That is the def
 
 A query for the SOA still took 90 to 146 ms with a period, because it waited for the seal of any fenced version. It shows nothing that a denial does not, so it now waits as a denial does.
 ZONEVERSION, the seal, proofs and a secondary's signed query keep the old wait, and so does every query for the SOA in an outage.
+
+## Ticks on request
+
+With 30 s, an AXFR or an export waited that long, and after a founding or a cold recovery a site needed up to 3.5 minutes to get [its older SOA](older-soas.md). Both now put a signed notice into a block.
+The options were weighed by reasoning, and only the chosen ones were built.
+
+- **The notice counts only in its own block**, and is repeated every 250 ms. A wish that stays in the books would need a new entry, and would still tick after its client had left.
+- **One site is believed.** An AXFR comes to one site, so no quorum can ask. Hostile sites can thus have 13 ticks in 30 s, which by the figures for 3 s makes about 7% of denials wait (estimated).
+- **Ticks for SOAs come from a token bucket**, with one token for each site and a new one in 10 s. At the pace of transfers they would take 18 s. A gap of 1 s for all requests needs no bucket, but gives hostile sites a period of 1 s, with 17% waiting.
+  They need no change of the zone, so a far cluster also gets its SOAs if it is idle, or after the SOA's other fields or its key have changed. Without a period nothing asks, and bug 176 stays as it was.
+- **Fetching the SOAs from peers** would need no tick after a cold recovery, but does nothing for a founding.
+- **An IXFR does not ask.** A notified secondary comes just after each tick, when the zone has changed again, so it would keep the serial at 3 s for ever.
+- **An AXFR always asks**, also from a notified address, because a backup from there must have every saved update. Secondaries that take only AXFR are notified together, and so share one extra tick.
+  Two whose long transfers are out of step can each put the other behind. That is open. Holding back their NOTIFY would end it, and would double their lag.
+
+`sim --measure` begins after the founding's ticks. That moved its window, and the test for a period of 3 s went from 5.8% to 6.8% on the map, above its limit of 6%.
+The window was the cause: 12 s and the last updates' time hold four ticks or five. Seeds 2 to 4 gave 5.8 to 7.3% before this change and 5.2 to 7.2% after it, and 48 s gave 5.9% and 5.7%. The test now runs 48 s there, with the same seed and limit.

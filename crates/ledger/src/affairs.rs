@@ -136,6 +136,7 @@ impl Affairs {
                 wanted.then_some(card.member.voting_key)
             }
             Statement::Raise(_) | Statement::Uptime(_) => None,
+            Statement::Tick(_) => Some(card.member.identity),
         }
     }
 
@@ -182,7 +183,7 @@ impl Affairs {
                 let charter = Arc::make_mut(self.charter.as_mut().expect("expected above"));
                 charter.witnesses.insert(site, notice.signature);
             }
-            Statement::Raise(_) | Statement::Uptime(_) => {}
+            Statement::Raise(_) | Statement::Uptime(_) | Statement::Tick(_) => {}
         }
     }
 

@@ -28,6 +28,12 @@ pub(crate) const STOPWATCH: Key = key(0x43);
 pub(crate) const TICK_DATE: Key = key(0x44);
 /// How many serials orders have skipped, if any.
 pub(crate) const SKIPPED_SERIALS: Key = key(0x45);
+/// The steady time at which the sites may again have a whole burst of ticks for their older SOAs.
+pub(crate) const TICK_BUCKET: Key = {
+    let mut key = TICK_DATE;
+    key[19] = 1;
+    key
+};
 const SCHEDULE: Key = key(0x48);
 pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.

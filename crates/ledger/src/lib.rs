@@ -103,7 +103,7 @@ pub use spans::Spans;
 pub use standing::Standing;
 pub use status::{Phase, Status, Traffic};
 pub use terms::Terms;
-pub use ticker::{InvalidPeriod, SerialPeriod};
+pub use ticker::{InvalidPeriod, SerialPeriod, TickRequest};
 pub use tickets::MAX_INCARNATION_STEP;
 pub use version::{Signed, State, Step, Summary, Unsealed, Unsound, Version};
 pub use watermark::{DiskState, JournalPlace, Watermark};

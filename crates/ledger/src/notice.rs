@@ -65,6 +65,8 @@ pub enum Statement {
     Raise(Level),
     /// A site that does not lead says what its clocks show. Only the log's clock reads it.
     Uptime(Box<UptimeReport>),
+    /// The incarnation in force wants the serial to tick before its period has passed.
+    Tick(crate::TickRequest),
 }
 
 /// A new incarnation's keys, and its own word that they are for this site.
@@ -128,6 +130,7 @@ impl Statement {
             Self::Witness(_) => (4, 0),
             Self::Raise(_) => (5, 0),
             Self::Uptime(_) => (6, 0),
+            Self::Tick(_) => (7, 0),
         }
     }
 }

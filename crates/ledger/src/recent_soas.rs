@@ -1,5 +1,6 @@
 //! The SOAs that a site has seen on its way to a state, for denials while the serial is in doubt.
 
+use crate::{Cluster, Site, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{SignedSerial, trie::Changes};
 use std::sync::Arc;
@@ -35,5 +36,24 @@ impl RecentSoas {
     /// All of them.
     pub fn newest_first(&self) -> impl Iterator<Item = SignedSerial> {
         self.0.iter().rev().take(KEPT).copied()
+    }
+}
+
+impl Cluster {
+    /// Rule: each serial belongs to one site, whose number it equals modulo the number of sites.
+    pub fn is_serial_of(&self, site: Site, serial: u32) -> bool {
+        let sites = self.genesis.sites.len() as u32;
+        serial % sites == u32::from(site) % sites
+    }
+}
+
+impl Version {
+    /// The newest SOA that `site`, and no other, may show while it doubts this version's serial.
+    pub fn soa_of_site(&self, cluster: &Cluster, site: Site) -> Option<SignedSerial> {
+        self.state().recent_soas.newest_first().find(|soa| {
+            cluster.is_serial_of(site, soa.serial)
+                && self.seal().claim.serial.wrapping_sub(soa.serial).cast_signed() >= 0
+                && cluster.apex(&self.state().zone).is_some_and(|it| soa.fits(it, &self.key()))
+        })
     }
 }

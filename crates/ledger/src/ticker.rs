@@ -5,9 +5,9 @@
 //! apart has a period by default. `journal/ticking-serial.md` has the figures.
 //!
 //! Rule: the serial *ticks*, by one, when the zone has changed since the last tick and the period has
-//! passed in steady time. An empty block ticks too.
+//! passed in steady time. An empty block ticks too. It ticks sooner only at a site's [`TickRequest`].
 
-use crate::{Delays, Level, Settings, State, books};
+use crate::{Block, Delays, Ledger, Level, Settings, State, Statement, books, legacy};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use septet_zone::{Draft, Pending, Revision, trie::Overlay};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,24 @@ use std::{fmt, num::NonZeroU32, ops::RangeInclusive, time::Duration};
 /// Orders skip no more than this in all. Twice as many would look like a founding to a site that is behind.
 pub(crate) const MAX_SKIPPED_SERIALS: u32 = 1 << 22;
 
-/// The least time between two rises of the serial, in milliseconds.
+/// The least time from any tick to one that a transfer has asked for.
+const ASKED_GAP_MS: u64 = 3_000;
+/// Ticks for older SOAs come from a token bucket, which holds one for each site and gains one in this time.
+const SOA_TICK_REFILL_MS: u64 = 10_000;
+
+/// A site's request for an early tick. It counts only in its own block, so the site repeats it.
+///
+/// Any one site is believed. So hostile ones can have a tick every 3 s, and the bucket's besides.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct TickRequest {
+    /// It is void once the zone has this serial.
+    pub until: u32,
+    /// The site lacks [its older SOA](crate::Version::soa_of_site), and wants ticks even if the zone
+    /// has not changed. Otherwise a transfer or an export waits for an exact version.
+    pub is_for_soa: bool,
+}
+
+/// The time between two rises of the serial, in milliseconds.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
@@ -169,6 +186,35 @@ impl Ticker {
             (self.ticked_ms, self.ticked_height) = (steady_ms, height);
         }
         ticks
+    }
+
+    /// Has the version of `block` tick, if a request in it is granted. Its updates must have been executed.
+    pub fn take_requests(ledger: &mut Ledger, block: &Block) {
+        let Ledger { cluster, zone, books, affairs, progress, .. } = ledger;
+        if block.notices.is_empty() || legacy::blocks::ignores_tick_requests(progress.level) {
+            return;
+        }
+        let (ticker, now_ms) = (Self::read(books), progress.clock.steady_ms);
+        let requests = Vec::from_iter(block.notices.iter().filter_map(|notice| {
+            let Statement::Tick(request) = notice.statement else { return None };
+            let is_open = request.until.wrapping_sub(zone.serial()).cast_signed() > 0;
+            (is_open && affairs.is_acceptable(cluster, notice)).then_some(request)
+        }));
+        if requests.is_empty() || ticker.period.is_off() {
+            return;
+        }
+        if ticker.pending == 0 || now_ms.saturating_sub(ticker.ticked_ms) < ASKED_GAP_MS {
+            let full_at_ms = books.get(&books::TICK_BUCKET).map_or(0, books::decode::<u64>);
+            let full_at_ms = full_at_ms.max(now_ms) + SOA_TICK_REFILL_MS;
+            let has_token =
+                full_at_ms - now_ms <= cluster.genesis.sites.len() as u64 * SOA_TICK_REFILL_MS;
+            if !(has_token && requests.iter().any(|it| it.is_for_soa)) {
+                return;
+            }
+            books.put(books::TICK_BUCKET, Some(books::encode(&full_at_ms)));
+        }
+        // That makes it due, and the tick resets both.
+        Self { ticked_height: 0, pending: ticker.pending.max(1), ..ticker }.write(books);
     }
 
     /// Has this version tick beyond `serial`, unless the zone is there already. False if that is too far.

@@ -384,6 +384,8 @@ impl Mirror {
             let challenge = self.state.with(|state| state.challenge(port, asked_at, draw));
             let messages =
                 ask.into_iter().chain(report.map(ToReplica::Secondaries)).chain(challenge);
+            let tick = is_heartbeat.then(|| self.exposed.take_wanted_tick()).flatten();
+            let messages = messages.chain(tick.map(ToReplica::TickAfter));
             link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
         }
     }

@@ -6,7 +6,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::bell::Bell;
 use crate::outside::{Health, Outcome, OutsideClock, Reading, Readings};
@@ -36,6 +36,8 @@ struct Shared {
     reach_ns: AtomicU64,
     demand: Demand,
     is_mirrors: bool,
+    wanted_serial: Mutex<Option<u32>>,
+    serial_is_wanted: Notify,
 }
 
 impl Exposed {
@@ -48,6 +50,22 @@ impl Exposed {
     #[inline]
     pub fn demand(&self) -> &Demand {
         &self.0.demand
+    }
+
+    /// Says that a transfer or an export waits for the serial to tick beyond `serial`. The waiter repeats it.
+    pub fn want_tick_after(&self, serial: u32) {
+        *self.0.wanted_serial.lock().unwrap_or_else(PoisonError::into_inner) = Some(serial);
+        self.0.serial_is_wanted.notify_one();
+    }
+
+    /// What [`Self::want_tick_after`] was last given, if that was since the last call.
+    pub fn take_wanted_tick(&self) -> Option<u32> {
+        self.0.wanted_serial.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+
+    /// Waits until [`Self::take_wanted_tick`] may give something. Only one task may call it.
+    pub async fn tick_is_wanted(&self) {
+        self.0.serial_is_wanted.notified().await;
     }
 
     /// Every query that arrives after this call is judged by `view`, or by a later one.

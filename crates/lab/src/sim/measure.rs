@@ -356,7 +356,13 @@ pub(super) async fn run(world: &World, trial: &Trial, plan: &Plan) -> Result<(),
 pub(super) async fn prepare(world: &World) -> Result<(), Violation> {
     world.checkers.borrow_mut().live.defers_lateness = true;
     each_link(world, |from, to| world.network.link(from, to, |link| link.is_exact = true));
-    clients::wait_until_all_is_well(world).await
+    clients::wait_until_all_is_well(world).await?;
+    if super::ticks::are_asked_for(world) {
+        // The founding's ticks are no part of a steady load, nor is the last one's way to all sites.
+        world.wait_for("the founding's last tick", || !super::ticks::are_asked_for(world)).await?;
+        clients::wait_until_all_is_well(world).await?;
+    }
+    Ok(())
 }
 
 /// It leaves the judgment of late updates to its caller.

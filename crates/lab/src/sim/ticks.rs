@@ -54,11 +54,40 @@ pub fn outage_after_a_tick(seed: u64) -> Outcome {
     super::play(seed, plot, None, None)
 }
 
+/// Sites as far apart as `delays` are founded with a long period, and soon each has its older SOA.
+pub fn founding(seed: u64, delays: septet_ledger::Delays) -> Outcome {
+    async fn tell(world: &World) -> Result<()> {
+        clients::wait_until_all_is_well(world).await.map_err(|it| anyhow!("{it}"))?;
+        ensure!(are_asked_for(world), "the founding has given every site its SOA");
+        world.time.sleep(Duration::from_secs(4)).await;
+        ensure!(!are_asked_for(world), "a site still has no SOA");
+        Ok(())
+    }
+    let plot =
+        Plot::Story(|world| Box::pin(async { Promise::Genuine.at(SITE, tell(world).await) }));
+    super::play_at(Some(delays), seed, plot, None, None)
+}
+
+/// Whether some site wants ticks, since it lacks its older SOA.
+pub(super) fn are_asked_for(world: &World) -> bool {
+    world.sites().any(|site| {
+        let version = world.warden(site).answering().and_then(|it| it.replica.stored());
+        version.is_some_and(|it| {
+            !it.state().serial_period().is_off()
+                && !it.state().progress.level.is_old()
+                && it.soa_of_site(&world.setup.cluster, site).is_none()
+        })
+    })
+}
+
 async fn tell_outage(world: &World) -> Result<()> {
     world.stop.is_near.set(true);
     world.time.sleep(30 * JITTER).await;
     ensure!(update_if_soa(world, 1).await? == Rcode::NOERROR, "the first change is refused");
-    world.time.sleep(JITTER).await;
+    let (serial, process) =
+        (claim(world)?.serial, world.warden(SITE).answering().context("it is down")?);
+    process.replica.exposed().want_tick_after(serial);
+    world.time.sleep(2 * JITTER).await;
     serials::stop_signing(world, &LOST, BatchId::SEAL_PART);
     ensure!(update_if_soa(world, 2).await? == Rcode::NOERROR, "the second change is refused");
     LOST.iter().for_each(|site| crash(world, *site, Crash::PowerLoss, 1000 * JITTER));

@@ -4,7 +4,7 @@ use septet_lab::hostile::Plan;
 use septet_lab::sim::{self, Bug, Outcome, Promise, Trial, rescue, ticks};
 use septet_ledger::{Delays, SerialPeriod};
 
-/// Short runs see many ticks with the first, and with the second none but the first change's.
+/// Short runs see many ticks with the first, and with the second none but those of the founding.
 const SHORT: SerialPeriod = SerialPeriod(700);
 const LONG: SerialPeriod = SerialPeriod(3_600_000);
 
@@ -15,8 +15,8 @@ fn holds(period: impl Into<Option<SerialPeriod>>, play: impl FnOnce() -> Outcome
     outcome
 }
 
-fn waiting_permille(period: impl Into<Option<SerialPeriod>>, delays: Delays) -> u64 {
-    let trial = Trial { updates: 30, seconds: 12, denials: true, ..Trial::default() };
+fn waiting_permille(period: impl Into<Option<SerialPeriod>>, delays: Delays, seconds: u32) -> u64 {
+    let trial = Trial { updates: 30, seconds, denials: true, ..Trial::default() };
     holds(period, || sim::measure(1, delays, trial, Plan::default()))
         .figures
         .denials_waited_permille
@@ -30,15 +30,23 @@ fn orders_turn_the_period_on_and_off_and_its_rules_hold() {
 #[test]
 fn with_a_period_of_three_seconds_few_denials_wait() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    let waiting = [map, Delays::default()].map(|it| waiting_permille(SerialPeriod(3_000), it));
+    // On the map a run of 12 s has four ticks or five, by chance, and gives 52 to 73.
+    let waiting = [(map, 48), (Delays::default(), 12)]
+        .map(|(delays, seconds)| waiting_permille(SerialPeriod(3_000), delays, seconds));
     assert!(waiting[0] < 60 && waiting[1] < 20, "{waiting:?} in a thousand wait");
 }
 
 #[test]
 fn by_default_most_denials_between_far_sites_are_answered_at_once() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    let waiting = waiting_permille(None, map);
+    let waiting = waiting_permille(None, map, 12);
     assert!(waiting < 60, "most denials wait: {waiting} in a thousand");
+}
+
+#[test]
+fn each_site_has_its_older_soa_within_seconds_of_a_founding() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    holds(LONG, || ticks::founding(0, map));
 }
 
 #[test]

@@ -67,3 +67,8 @@ pub(crate) fn note_pause(level: Level, pauses: &mut Pauses, height: u64, length_
 pub(crate) fn leaves_ticks_undated(level: Level) -> bool {
     level < Level::V8
 }
+
+/// Below level 9 no site can ask for a tick.
+pub(crate) fn ignores_tick_requests(level: Level) -> bool {
+    level < Level::V9
+}

@@ -3,7 +3,7 @@
 use crate::execution::{add, delete, run};
 use crate::operators::order;
 use septet_ledger::{
-    Delays, Genesis, Level, SerialPeriod, Settings, Step, Unsound,
+    Delays, Genesis, Level, SerialPeriod, Settings, Statement, Step, TickRequest, Unsound,
     operators::{Action, Objection, Preview, Prior},
     testing::Log,
 };
@@ -199,4 +199,46 @@ fn only_far_sites_have_a_period_by_default() {
     };
     assert_eq!([0, 25, 26, 100, 164, 2_000].map(|ms| period_s(ms, 86_400)), [0, 0, 5, 20, 30, 60]);
     assert_eq!(period_s(164, 30), 3);
+}
+
+/// The revision after a block in which site 2 asks for this serial.
+fn after_asking(log: &mut Log, until: u32, is_for_soa: bool) -> String {
+    log.post([log.notice(2, Statement::Tick(TickRequest { until, is_for_soa }))]);
+    claim(log).revision().to_string()
+}
+
+#[test]
+fn a_transfer_gets_a_tick_once_in_three_seconds_if_the_zone_has_changed() {
+    let mut log = Log::ticking(SerialPeriod(60_000), 1, 0);
+    assert_eq!(["a", "b"].map(|label| after_adding(&mut log, label)), ["2", "2+1"]);
+    assert_eq!(after_asking(&mut log, 3, false), "2+1", "it is too soon");
+    log.idle(3_000);
+    assert_eq!(after_asking(&mut log, 2, false), "2+1", "it has been granted before");
+    let request = Statement::Tick(TickRequest { until: 3, is_for_soa: false });
+    log.post([septet_ledger::Notice { site: 3, ..log.notice(2, request) }]);
+    assert_eq!(claim(&log).revision().to_string(), "2+1", "it is forged");
+    assert_eq!(after_asking(&mut log, 3, false), "3");
+    log.idle(3_000);
+    assert_eq!(after_asking(&mut log, 4, false), "3", "the version is exact");
+}
+
+#[test]
+fn sites_get_one_burst_of_ticks_for_their_older_soas_and_then_one_in_ten_seconds() {
+    let mut log = Log::ticking(SerialPeriod(60_000), 1, 0);
+    let (sites, first) = (log.cluster.genesis.sites.len() as u8, log.versions.len());
+    let with_soa = |log: &Log| {
+        let version = &log.versions.last().unwrap().0;
+        (1..=sites).filter(|site| version.soa_of_site(&log.cluster, *site).is_some()).count()
+    };
+    assert_eq!(with_soa(&log), 1);
+    (0..20).for_each(|_| drop(after_asking(&mut log, 100, true)));
+    assert_eq!((claim(&log).serial, with_soa(&log)), (1 + u32::from(sites), sites.into()));
+    (0..5).for_each(|_| drop(log.idle(2_000)));
+    (0..20).for_each(|_| drop(after_asking(&mut log, 100, true)));
+    assert_eq!(claim(&log).serial, 2 + u32::from(sites));
+    for pair in log.versions[first - 1..].windows(2) {
+        assert!(pair[0].0.state().follow(&log.cluster, &pair[1].1).is_ok());
+    }
+
+    assert_eq!(after_asking(&mut Log::serving(1, 0), 100, true), "1", "it has no period");
 }

@@ -333,7 +333,7 @@ async fn send_first(
         message = match link::receive(receiver).await? {
             ToReplica::Part(at, digests) => fetch::part(version.snapshot.trie(), at, &digests),
             ToReplica::Ask(stamp) => return Ok(stamp),
-            ToReplica::Secondaries(_) | ToReplica::Challenge(_) => {
+            ToReplica::Secondaries(_) | ToReplica::Challenge(_) | ToReplica::TickAfter(_) => {
                 bail!("it sends a message out of turn")
             }
         };

@@ -89,6 +89,7 @@ impl<'a> Subscription<'a> {
                     let challenge = self.feed.challenges.lock().add(challenge);
                     *self.challenge.lock() = Some(challenge);
                 }
+                ToReplica::TickAfter(serial) => self.feed.exposed.want_tick_after(serial),
                 ToReplica::Part(..) => bail!("it wants a part after its first ask"),
             }
         }

@@ -41,6 +41,8 @@ pub enum ToReplica {
     Secondaries(Vec<SecondaryStatus>),
     /// Have the site key sign this.
     Challenge(Challenge),
+    /// A transfer waits for the serial to tick beyond this one.
+    TickAfter(u32),
 }
 
 /// From a replica.

@@ -56,14 +56,8 @@ impl DenialRule {
     }
 
     fn own_soa(&mut self, version: &Version) -> Option<SignedSerial> {
-        let (state, sites) = (version.state(), self.cluster.genesis.sites.len() as u32);
-        let is_usable = |soa: &SignedSerial| {
-            soa.serial % sites == u32::from(self.site) % sites
-                && version.seal().claim.serial.wrapping_sub(soa.serial).cast_signed() >= 0
-                && self.cluster.apex(&state.zone).is_some_and(|it| soa.fits(it, &version.key()))
-        };
         self.own_soa.take_if(|(height, _)| *height != version.height());
-        let find = || (version.height(), state.recent_soas.newest_first().find(is_usable));
+        let find = || (version.height(), version.soa_of_site(&self.cluster, self.site));
         self.own_soa.get_or_insert_with(find).1
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     inside::Inside,
     net::links::{self, Outbox},
     publish::Publisher,
-    signing::{Resharer, Signer},
+    signing::{Resharer, Signer, TickAsker},
     unfit::OrUnfit,
     vote_gate::{disk, fitness},
 };
@@ -120,6 +120,14 @@ impl Replica {
             released: self.findings.released(),
             notes: Default::default(),
         };
+        let tick_asker = TickAsker {
+            node: node.clone(),
+            chain: chain.clone(),
+            exposed: exposed.clone(),
+            keyring: keyring.clone(),
+            mempool: mempool.clone(),
+            gossip: gossip.clone(),
+        };
         let publisher = Publisher {
             node: node.clone(),
             chain: chain.clone(),
@@ -181,6 +189,7 @@ impl Replica {
             task!(light("tls"), [ack_signer, exposed, tls], |_| ack_signer
                 .keep_key_current(&exposed, &tls)),
             task!(heavy("follow"), [], |ctx| poller.run(ctx)),
+            task!(heavy("ticks"), [], |ctx| tick_asker.run(ctx)),
             serving,
         ])
     }

@@ -448,15 +448,19 @@ fn stream(
 /// Rule: an export waits for the next exact version, since that of the last tick lacks saved updates.
 /// A cluster that has stopped never ticks, and its operators need the zone most. They get the newest.
 async fn next_exact(replica: &Replica, mut newest: Arc<Version>) -> Arc<Version> {
-    let least_height = newest.height();
+    let (least_height, serial) = (newest.height(), newest.seal().claim.serial);
+    let mut moved_at = tokio::time::Instant::now();
     loop {
         if let Some(exact) = newest.last_exact().filter(|it| it.height() >= least_height) {
             return exact.clone();
         }
-        match tokio::time::timeout(SEAL_PATIENCE, replica.chain.stored.after(newest.height())).await
-        {
-            Ok(next) => newest = next,
-            Err(_) if replica.exposed().view().cut_off => return newest,
+        replica.exposed().want_tick_after(serial);
+        let next = replica.chain.stored.after(newest.height());
+        match tokio::time::timeout(crate::signing::TICK_ASK_GAP, next).await {
+            Ok(next) => (newest, moved_at) = (next, tokio::time::Instant::now()),
+            Err(_) if moved_at.elapsed() >= SEAL_PATIENCE && replica.exposed().view().cut_off => {
+                return newest;
+            }
             Err(_) => {}
         }
     }

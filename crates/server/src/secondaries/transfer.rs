@@ -1,8 +1,9 @@
 //! One AXFR (RFC 5936) or IXFR (RFC 1995). It holds its version, so no update can disturb it, and
 //! has a thread of its own, so that it delays no vote or answer.
 //!
-//! Rule: a transfer gives an exact version, so that one serial names one zone at all secondaries. It
-//! waits for one that has all that was saved before it was asked for.
+//! Rule: a transfer gives an exact version, so that one serial names one zone at all secondaries. An
+//! AXFR asks for a tick, and waits for a version that has all that was saved before it came. An IXFR
+//! takes the last tick: its secondary is notified of each, and would else always ask for the next.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -23,8 +24,7 @@ use crate::{Exposed, Served, View, Wait, uptime};
 
 /// How far the thread runs ahead of the connection.
 const QUEUED_MESSAGES: usize = 8;
-/// After this an IXFR makes do with the last tick. Knot hangs up after 5 s, and a secondary that is
-/// notified always asks just after a tick, so with a long serial period it would never get anything.
+/// An IXFR waits so long for a tick, if the replica has not seen the last. Knot hangs up after 5 s.
 const IXFR_PATIENCE: Duration = Duration::from_secs(4);
 /// A transfer waits for a place until that time is up, and at least for this long.
 const PLACE_PATIENCE: Duration = Duration::from_millis(500);
@@ -65,7 +65,7 @@ impl Plan {
         if self.from.is_some_and(|theirs| theirs >= Serial(fresh.serial())) {
             return Ok(Due::Soa(fresh));
         }
-        let min_height = fresh.height();
+        let (min_height, serial) = (fresh.height(), fresh.serial());
         drop(fresh);
         if self.awaits_its_second {
             let passed = Duration::new(0, UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos());
@@ -75,10 +75,14 @@ impl Plan {
         let exact = first_of(exposed, |view| match view.exact() {
             Some(exact) if is_fresh(exact) => Poll::Ready(Some(exact)),
             _ if view.cut_off => Poll::Ready(None),
-            last_tick if self.from.is_some() && Instant::now() >= late_at => {
-                Poll::Ready(last_tick.filter(|_| view.exposed.as_ref().is_some_and(is_fresh)))
+            Some(last_tick) if self.from.is_some() && last_tick.serial() == serial => {
+                Poll::Ready(Some(last_tick))
             }
-            _ => Poll::Pending,
+            _ if self.from.is_some() && Instant::now() >= late_at => Poll::Ready(None),
+            _ => {
+                exposed.want_tick_after(serial);
+                Poll::Pending
+            }
         });
         let (exact, place) = (exact.await?, self.places.clone().acquire_owned());
         let place = timeout_at(late_at.max(Instant::now() + PLACE_PATIENCE), place).await;

@@ -406,6 +406,20 @@ fn an_ixfr_is_refused_in_time_by_a_site_that_has_not_seen_the_last_tick() {
 }
 
 #[test]
+fn an_axfr_asks_for_a_tick_and_an_ixfr_takes_the_last() {
+    let fixture = serving(Secondaries::default());
+    fixture.exposed.publish(View { last_exact: version(2, 2).exposed, ..between_ticks(2, 3) });
+    let tcp = Tcp::to(fixture.address);
+    assert!(whole(&tcp, &ixfr(1)).iter().any(|it| it.contains("height=2")));
+    assert_eq!(fixture.exposed.take_wanted_tick(), None);
+
+    tcp.send(&axfr());
+    wait_until("it asks", || fixture.exposed.take_wanted_tick() == Some(2));
+    fixture.exposed.publish(version(3, 4));
+    assert!(runs(&tcp, Vec::new(), 2)[0].iter().any(|it| it.contains("height=4")));
+}
+
+#[test]
 fn an_ixfr_that_finds_no_place_is_refused_in_time() {
     let fixture = serving(Secondaries { max_transfers: 0, ..Secondaries::default() });
     assert_eq!(id_and_rcode(&Tcp::to(fixture.address).ask(&ixfr(0))).1, Rcode::SERVFAIL);

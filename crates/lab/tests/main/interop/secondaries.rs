@@ -138,6 +138,40 @@ fn with_a_serial_period_transfers_and_exports_have_all_saved_updates_and_an_exac
     }
 }
 
+#[test]
+fn with_a_long_period_the_serial_ticks_for_older_soas_and_whole_transfers_and_not_for_secondaries()
+{
+    let builder = Cluster::builder().sites(4).mirrors(1);
+    let builder = builder.args(["--refresh", "off", "--serial-period", "1h"]);
+    let cluster = builder.zone_text(ORIGIN, ZONE).start();
+    let (primary, mirror) =
+        (cluster.dns_address(1), cluster.description().mirrors[1].dns_address());
+    wait_until("each site has a serial of its own", || serial(primary) == Some(4));
+    assert!(cluster.site_command("recover", 2).arg("--cold").status().unwrap().success());
+    wait_until("site 2 has one again", || serial(primary) == Some(6));
+
+    let secondaries =
+        [Secondary::knot, Secondary::nsd, Secondary::bind].map(|start| start(ORIGIN, &[primary]));
+    configure(&cluster, &secondaries);
+    let await_secondaries = |expected| {
+        for secondary in &secondaries {
+            wait_until("it has caught up", || serial(secondary.address()) == Some(expected));
+        }
+    };
+    await_secondaries(6);
+    let fetches: [&dyn Fn() -> String; 3] =
+        [&|| export(&cluster), &|| transfer(primary, &[&dig_key(), "+time=20"]), &|| {
+            transfer(mirror, &["+time=20"])
+        }];
+    for (next, fetch) in (7..).zip(fetches) {
+        cluster.save("r1", &format!("update add early{next}.quill. 60 NS ns.example.\n"));
+        assert!(fetch().contains(&format!("early{next}.quill.")), "serial {next}");
+        cluster.save("r1", &format!("update add late{next}.quill. 60 NS ns.example.\n"));
+        await_secondaries(next);
+        assert_eq!(serial(primary), Some(next));
+    }
+}
+
 /// NSD 4.6.1 crashes on a delegation of 254 octets that has an address at the cut, and stays stale.
 #[test]
 fn nsd_follows_the_longest_delegation_that_is_accepted() {

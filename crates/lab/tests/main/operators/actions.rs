@@ -316,7 +316,9 @@ fn a_serial_period_is_ordered_and_a_cluster_that_stops_between_two_ticks_can_be_
     for bad in ["3", "0s", "2h", "soon"] {
         shell.fail(&format!("operator propose set-serial-period {bad}"), "must be `off`, or");
     }
+    let first = serial(&cluster, 1);
     order(&shell, "set-serial-period 1h");
+    wait_until("each site has a serial of its own", || serial(&cluster, 1) == first + 3);
     ["first", "second"].iter().for_each(|label| cluster.save("r1", &add(label)));
     assert!(cluster.sites().all(|site| serial(&cluster, site) == serial(&cluster, 1)));
     [3, 4].into_iter().for_each(|site| cluster.stop(site));
