@@ -13,6 +13,7 @@ from its own server. Unbound cached that in place of the zone's, and the victim 
 - **Refuse every label of that form just below the origin** (chosen). The rule reads no state, so the import, orders
   and updates share one function, `septet_zone::names::check`. The price is real: a name of exactly 32 letters and
   digits, with no hyphen and none of w, x, y and z, cannot be registered, and a zone that has one cannot be imported.
+  Real zones have such names, so [level 9 takes them from the registry](look-alikes.md).
 
 ## Names of 254 and 255 octets
 

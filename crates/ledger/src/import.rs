@@ -16,6 +16,7 @@ pub(crate) fn take(books: &mut Overlay, zone: &mut Draft) -> u32 {
     let overlooked = Entry::all(&before).flat_map(|(_, entry)| entry.trim_hosts(books, zone));
     let overlooked = overlooked.collect();
     settle_hosts(books, zone, overlooked);
+    crate::look_alikes::hold_imported(books, zone);
     held_ttl_s
 }
 

@@ -26,6 +26,7 @@ mod index;
 pub mod keys;
 mod legacy;
 mod level;
+mod look_alikes;
 mod mirrors;
 mod notice;
 mod open_resharing;

@@ -7,6 +7,7 @@
 //! - the names that an update or an order mentions,
 //! - the glue of the registrations that those lie in,
 //! - the name servers of either, if they lie in a held name,
+//! - the same for each [look-alike](crate::look_alikes) of the hash of any of these,
 //! - in a rollover, the apex and the seal's name.
 
 use crate::{
@@ -19,7 +20,7 @@ use domain::base::iana::Rtype;
 use septet_zone::{
     Fact, Leaf, Name,
     answer::is_within,
-    names::suffixes,
+    names::{look_alike, suffixes},
     nsec3,
     seal::SEAL_LABEL,
     trie::{Overlay, Trie},
@@ -157,7 +158,7 @@ impl Reach<'_> {
         self.leaves.extend(below.chain([name]).map(Vec::from));
     }
 
-    fn into_facts(mut self) -> Vec<Fact> {
+    fn add_held_servers(&mut self) {
         for server in &self.servers {
             // Of a name that these blocks put on hold, this adds the hosts that its list has overlooked.
             let has_leaf = self.zone.get(&nsec3::hash(server)).is_some();
@@ -168,6 +169,24 @@ impl Reach<'_> {
             if upwards(server, self.origin).any(may_be_held) {
                 self.leaves.extend(upwards(server, self.origin).map(Vec::from));
             }
+        }
+    }
+
+    /// Those of the leaves' hashes that are in the zone, and have not been mentioned.
+    fn further_look_alikes(&self) -> Vec<Vec<u8>> {
+        let all = self.leaves.iter().map(|it| look_alike(&nsec3::hash(it), self.origin.as_slice()));
+        all.filter(|it| self.zone.get(&nsec3::hash(it)).is_some() && !self.mentioned.contains(it))
+            .collect()
+    }
+
+    fn into_facts(mut self) -> Vec<Fact> {
+        loop {
+            self.add_held_servers();
+            let further = self.further_look_alikes();
+            if further.is_empty() {
+                break;
+            }
+            further.iter().for_each(|name| self.mention(name));
         }
         let mut facts = BTreeSet::new();
         for key in self.leaves.iter().map(|name| nsec3::hash(name)) {

@@ -2,7 +2,7 @@
 //!
 //! The import, the operators' orders and registrars' updates all go through [`check`].
 
-use crate::Name;
+use crate::{Leaf, Name, trie::Key};
 
 /// The longest owner name in wire form. NSD 4.6.1 crashes when it puts `*.` before a longer one.
 pub const MAX_OWNER_BYTES: usize = 253;
@@ -10,13 +10,6 @@ pub const MAX_OWNER_BYTES: usize = 253;
 /// Why no record may have this owner name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnsafeName {
-    /// Whoever held such a name could serve an NSEC3 record there. Resolvers cache that in place
-    /// of the zone's own, and the name whose hash it is then fails validation.
-    #[error(
-        "the label below the zone's name has the form of an NSEC3 hash (32 characters, all from \
-         0-9 and a-v), and such labels are reserved"
-    )]
-    LikeHash,
     /// See [`MAX_OWNER_BYTES`].
     #[error(
         "a name has at most {MAX_OWNER_BYTES} octets in wire form: longer ones crash secondaries"
@@ -40,11 +33,31 @@ pub fn suffixes(name: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Checks an owner name. `labels` are its labels below the origin, in wire form and lower case.
 pub fn check(labels: &[u8], origin_bytes: usize) -> Result<(), UnsafeName> {
-    match crate::import::labels(labels).last() {
-        Some([32, top @ ..]) if top.iter().all(|c| matches!(c, b'0'..=b'9' | b'a'..=b'v')) => {
-            Err(UnsafeName::LikeHash)
-        }
-        _ if labels.len() + origin_bytes > MAX_OWNER_BYTES => Err(UnsafeName::TooLong),
-        _ => Ok(()),
+    (labels.len() + origin_bytes <= MAX_OWNER_BYTES).then_some(()).ok_or(UnsafeName::TooLong)
+}
+
+/// If the label just below `origin` of the lower-case `name` has the form of an NSEC3 hash: that hash.
+///
+/// Whoever holds such a *look-alike* can serve an NSEC3 record at it. Resolvers cache that in place of
+/// the zone's own, and if some name has that hash, it then fails validation.
+pub fn imitated_hash(name: &[u8], origin: &[u8]) -> Option<Key> {
+    let top = suffixes(name).find(|it| it.len() == 33 + origin.len())?;
+    let [32, digits @ ..] = top.strip_suffix(origin)? else { return None };
+    let mut hash = Key::default();
+    for (bytes, digits) in hash.chunks_exact_mut(5).zip(digits.chunks_exact(8)) {
+        let add = |bits, digit: &u8| Some(bits << 5 | u64::from(char::from(*digit).to_digit(32)?));
+        bytes.copy_from_slice(&digits.iter().try_fold(0_u64, add)?.to_be_bytes()[3..]);
     }
+    Some(hash)
+}
+
+/// The look-alike of `hash`, which is the owner name of its NSEC3 record.
+pub fn look_alike(hash: &Key, origin: &[u8]) -> Vec<u8> {
+    [&crate::nsec3::label(hash), origin].concat()
+}
+
+/// The hash that `leaf` imitates, if it is a delegation just below `origin`.
+pub fn hash_taken_by(leaf: Leaf, origin: &[u8]) -> Option<Key> {
+    let is_top = leaf.name().len() == 33 + origin.len() && leaf.is_delegation();
+    is_top.then(|| imitated_hash(leaf.name(), origin))?
 }

@@ -9,10 +9,10 @@ use domain::base::iana::Rtype;
 
 use crate::draft::is_address;
 use crate::proof::{self, Unprovable};
-use crate::{Draft, Record, answer::is_within};
+use crate::{Draft, Record, answer::is_within, undelegated::MAX_HOSTS};
 
-/// For all records of one leaf, uncompressed. An update may read and rewrite twice as much.
-pub const MAX_RECORDS_BYTES: usize = 120_000;
+/// For all records of one leaf, uncompressed: a provider's 900 hosts with six addresses each.
+pub const MAX_RECORDS_BYTES: usize = 500_000;
 /// Type, class, TTL and length.
 const RECORD_FIELD_BYTES: usize = 10;
 
@@ -26,7 +26,8 @@ pub enum TooLarge {
     #[error(transparent)]
     ForGuards(#[from] Unprovable),
     #[error(
-        "the data of this name, glue included, is larger than the {MAX_RECORDS_BYTES} bytes allowed"
+        "the data of this name, glue included, is larger than the {MAX_RECORDS_BYTES} bytes or \
+         {MAX_HOSTS} records allowed"
     )]
     ForUpdates,
 }
@@ -57,10 +58,11 @@ pub fn check_size<'a>(
     is_cut: bool,
     records: impl Iterator<Item = Part<'a>> + Clone,
 ) -> Result<(), TooLarge> {
-    check_change(is_cut, std::iter::empty(), records)
+    check_change(is_cut, std::iter::empty(), records, MAX_RECORDS_BYTES)
 }
 
-/// As [`check_size`], for records that take the place of those `before`.
+/// As [`check_size`], for records that take the place of those `before`. `max_bytes` is
+/// [`MAX_RECORDS_BYTES`], but at earlier levels.
 ///
 /// Rule: what an earlier release has let in beyond a limit can be changed, shrunk and deleted. It
 /// only cannot grow.
@@ -68,6 +70,7 @@ pub fn check_change<'a>(
     is_cut: bool,
     before: impl Iterator<Item = Part<'a>> + Clone,
     after: impl Iterator<Item = Part<'a>> + Clone,
+    max_bytes: usize,
 ) -> Result<(), TooLarge> {
     let (new, old) = (Size::of(is_cut, after), || Size::of(is_cut, before.clone()));
     if let Some(why) = new.unprovable
@@ -75,13 +78,14 @@ pub fn check_change<'a>(
     {
         return Err(why.into());
     }
-    let fits = new.bytes <= MAX_RECORDS_BYTES || new.bytes <= old().bytes;
+    let fits = (new.bytes <= max_bytes && new.records <= MAX_HOSTS) || new.bytes <= old().bytes;
     fits.then_some(()).ok_or(TooLarge::ForUpdates)
 }
 
 #[derive(Default)]
 struct Size {
     bytes: usize,
+    records: usize,
     unprovable: Option<Unprovable>,
 }
 
@@ -101,7 +105,7 @@ impl Size {
             }
             verdict => verdict,
         };
-        let bytes = records.map(|(name, _, rdata)| record_bytes(name, rdata)).sum();
-        Self { bytes, unprovable: provable.err() }
+        let bytes = records.clone().map(|(name, _, rdata)| record_bytes(name, rdata)).sum();
+        Self { bytes, records: records.count(), unprovable: provable.err() }
     }
 }

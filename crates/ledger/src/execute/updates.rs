@@ -206,7 +206,7 @@ impl Run<'_> {
             Authority { owner, role, level, directory: &self.directory, recorder: self.recorder };
         let mut left_bytes = REWRITE_BURST_BYTES as i64;
         let plan = update.plan(authority, (self.zone, self.books), &mut left_bytes);
-        let taken_bytes = REWRITE_BURST_BYTES - left_bytes.max(0) as u64;
+        let taken_bytes = REWRITE_BURST_BYTES.saturating_add_signed(-left_bytes);
         budget(&mut self.budgets, owner)
             .pay_for_rewriting(self.progress.clock.steady_ms, taken_bytes);
         plan

@@ -234,6 +234,7 @@ impl Office<'_> {
 
     fn set_records_below_8(&mut self, mut new: Rrset) -> Result<(Name, Change), Objection> {
         let level = self.progress.level;
+        Objection::Invalid.unless(!refuses_look_alike(level, &new, self.zone))?;
         if level == Level::V7 {
             new.name = new.name.to_canonical_name();
         }
@@ -261,6 +262,12 @@ impl Office<'_> {
         }
         Ok((leaf, change))
     }
+}
+
+/// Below level 9 no order puts a record at or below a name that looks like an NSEC3 hash.
+pub(crate) fn refuses_look_alike(level: Level, new: &Rrset, zone: &septet_zone::Draft) -> bool {
+    let (name, origin) = (new.name.as_slice().to_ascii_lowercase(), zone.origin().as_slice());
+    !new.records.is_empty() && super::updates::refuses_look_alike(level, &name, origin)
 }
 
 fn read_rrset(

@@ -20,8 +20,10 @@ use septet_zone::{
 };
 use std::collections::HashSet;
 
-/// The history's author for what the raise deletes, which no order has asked for.
-const NO_ORDER: Author = Author::Operators([0; _]);
+impl Author {
+    /// For what the cluster does by itself, as when the raise deletes a name.
+    pub(crate) const NO_ORDER: Self = Self::Operators([0; _]);
+}
 
 impl State {
     /// Whether a block with the raise would now change the level, or find out what bars that.
@@ -47,7 +49,7 @@ pub(crate) fn run(ledger: &mut Ledger, block: &Block, key: &ZoneKey) -> bool {
         return false;
     }
     to_level_7(ledger);
-    match to_level_8(ledger, key, Some(NO_ORDER)) {
+    match to_level_8(ledger, key, Some(Author::NO_ORDER)) {
         Ok(()) => to_level_9(ledger, block),
         Err(bar) => ledger.books.put(books::BAR, Some(books::encode(&bar))),
     }

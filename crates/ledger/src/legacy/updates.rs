@@ -4,7 +4,7 @@ use crate::{
     Level,
     update::{Directive, Refusal, limits::MAX_GLUE},
 };
-use septet_zone::{proof, rules::Part};
+use septet_zone::{names, proof, rules::Part};
 
 /// Level 6 takes an update of any EDNS version.
 pub(crate) fn ignores_edns_version(level: Level) -> bool {
@@ -73,4 +73,24 @@ pub(crate) fn check_size<'a, Parts: Iterator<Item = Part<'a>> + Clone>(
             || !fits_whole(&before) && proof::check_large_delegation(after.clone()).is_ok();
         Refusal::Unprovable.unless(fits_whole(&after) || stays_large())
     })
+}
+
+/// Below level 9 nobody can have a name that looks like an NSEC3 hash.
+pub(crate) fn has_no_look_alikes(level: Level) -> bool {
+    level < Level::V9
+}
+
+/// Whether the lower-case `name` is refused for that.
+pub(crate) fn refuses_look_alike(level: Level, name: &[u8], origin: &[u8]) -> bool {
+    has_no_look_alikes(level) && names::imitated_hash(name, origin).is_some()
+}
+
+/// Below level 9 no update takes a delegation's glue beyond [`MAX_GLUE`], or further beyond it.
+pub(crate) fn has_no_providers(level: Level) -> bool {
+    level < Level::V9
+}
+
+/// The largest delegation below level 9.
+pub(crate) fn max_records_bytes(level: Level) -> Option<usize> {
+    has_no_providers(level).then_some(120_000)
 }

@@ -4,7 +4,7 @@ use super::{Decision, Mandate, NameObjection, Objection, Office, Verb, records::
 use crate::{
     Usage, books,
     chain::Change,
-    legacy,
+    legacy, look_alikes,
     registry::registration::{Registration, Write},
     undelegated::{self, Entry},
     update::{glue_leaves, held_bytes, records_bytes},
@@ -77,7 +77,8 @@ impl Office<'_> {
         if holds.any() && rules::covers_name_server(self.zone, name.as_slice()) {
             return Err(NameObjection::CoversNameServer);
         }
-        if !holds.any() && !self.may_be_served(name) {
+        let collides = look_alikes::collides(self.zone, name.as_slice());
+        if !holds.any() && (collides || !self.may_be_served(name)) {
             return Err(NameObjection::NotDelegable);
         }
         let (origin, is_first) = (self.zone.origin().as_slice(), *leaves == 0);
@@ -157,9 +158,10 @@ impl Office<'_> {
         if !entry.marks.is_reserved {
             return Err(NameObjection::NoSuchDelegation);
         }
-        let origin_bytes = self.zone.origin().len();
-        let is_unsafe =
-            names::check(&name.as_slice()[..name.len() - origin_bytes], origin_bytes).is_err();
+        let (wire, origin) = (name.as_slice(), self.zone.origin().as_slice());
+        let is_unsafe = names::check(&wire[..wire.len() - origin.len()], origin.len()).is_err()
+            || look_alikes::collides(self.zone, wire)
+            || legacy::updates::refuses_look_alike(self.progress.level, wire, origin);
         if is_unsafe || entry.below > 0 || self.zone.find(name) != Place::Absent {
             return Err(NameObjection::NotDelegable);
         }

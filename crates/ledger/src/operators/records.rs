@@ -4,7 +4,7 @@ use super::{Decision, Mandate, Objection, Office, notes::note_of};
 use crate::{
     books,
     chain::Change,
-    legacy,
+    legacy, look_alikes,
     registry::registration::Registration,
     undelegated::{self, Entry},
 };
@@ -61,10 +61,16 @@ impl Office<'_> {
         let mut new = Rrset::read(self.zone.origin(), name, rtype, ttl, data)?;
         // An escape can spell a capital, and the books know names only in lower case.
         new.name = new.name.to_canonical_name();
+        let level = self.progress.level;
+        Objection::Invalid.unless(!legacy::orders::refuses_look_alike(level, &new, self.zone))?;
         let (leaf, is_cut, old) = self.place_of(&new)?;
+        let is_taken = old.is_empty() && look_alikes::collides(self.zone, leaf.as_slice());
+        Objection::NotDelegable.unless(!is_taken || new.records.is_empty())?;
         let records = new.in_place_of(&old);
+        let max_bytes =
+            legacy::updates::max_records_bytes(level).unwrap_or(rules::MAX_RECORDS_BYTES);
         Objection::TooManyRecords
-            .unless(rules::check_change(is_cut, parts(&old), parts(&records)).is_ok())?;
+            .unless(rules::check_change(is_cut, parts(&old), parts(&records), max_bytes).is_ok())?;
         self.check_shape(&new, (&leaf, is_cut), [&old, &records])?;
         let change = Change::between(!old.is_empty(), !records.is_empty());
         let before = self.look_at(&leaf).0;

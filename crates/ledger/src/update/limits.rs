@@ -21,7 +21,8 @@ pub const MAX_NS: usize = 13;
 /// DS records in one delegation.
 pub const MAX_DS: usize = 16;
 
-/// A and AAAA records in one delegation: two of each for every name server.
+/// A and AAAA records in one delegation: two of each for every name server. One that has more, from
+/// an import or a back end, is a *provider*, and may grow.
 pub const MAX_GLUE: usize = 4 * MAX_NS;
 
 /// The longest TTL: a week, where resolvers cap it anyway (RFC 8767 section 4). The shortest is 0.
@@ -40,6 +41,9 @@ pub const UNCHANGED_HELD_GLUE_BYTES: usize = 16;
 
 /// The size of that bucket, and the most for one update: 15 of the largest delegations.
 pub const REWRITE_BURST_BYTES: u64 = 256 * 1024;
+
+/// An update may take more than that: what one provider's delegation has beyond this.
+pub const ORDINARY_PROVIDER_BYTES: usize = 120_000;
 
 /// The rate at which that bucket fills.
 pub const REWRITE_BYTES_PER_MS: u64 = 1024;

@@ -39,18 +39,18 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// Takes from `rewrite_bytes` for large delegations, even if it refuses the update.
+    /// Takes from `rewrite_bytes` for large delegations, even if it refuses the update. A provider's can leave that negative.
     pub(super) fn of(
         update: &Sections,
         sender: Authority,
         (draft, books): (&Draft, &Overlay),
         rewrite_bytes: &mut i64,
     ) -> Result<Self, Refusal> {
-        let mut zone = View::new(draft, books, *rewrite_bytes);
+        let mut zone = View::new(draft, books, *rewrite_bytes, sender.level);
         let mut mentions = Mentions::default();
         let edits = edits(update, sender, &mut zone, &mut mentions);
-        *rewrite_bytes = zone.rewrite_bytes;
-        Refusal::TooMuchRewriting.unless(*rewrite_bytes >= 0)?;
+        *rewrite_bytes = zone.rewrite_bytes.max(0) - zone.overdraft_bytes;
+        Refusal::TooMuchRewriting.unless(zone.rewrite_bytes >= 0)?;
         let mut plan = Self::default();
         for edit in &edits? {
             mentions.for_pages.remove(edit.cut);

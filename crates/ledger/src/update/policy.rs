@@ -11,7 +11,7 @@ use super::{
     records::{Record, Records},
     view::{View, below, is_within},
 };
-use crate::{Level, legacy};
+use crate::{Level, legacy, look_alikes, registry::Role};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Owner,
@@ -43,10 +43,10 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
                 .unless(![edit.owner_before, edit.owner].contains(&Owner::REGISTRY))?;
         }
         if edit.undelegates && edit.is_new {
-            check_name(edit.cut, origin)?;
+            check_name(edit.cut, origin, sender.level)?;
         }
         check_marks(edit, sender.holder())?;
-        check_counts(edit, sender.level)?;
+        check_counts(edit, sender)?;
         check_size(edit, sender.level)?;
         let had_owner = edit.is_undelegated || edit.marks.holds.any();
         if had_owner
@@ -56,8 +56,23 @@ pub(super) fn check(edits: &[Edit], sender: Authority, zone: &View) -> Result<()
             Refusal::AboveOtherNames.unless(zone.is_delegable(edit.cut))?;
         }
         for record in edit.after.iter() {
-            check_record(record, &edit.before, origin)?;
+            check_record(record, &edit.before, origin, sender.level)?;
         }
+        check_look_alike(edit, sender, zone)?;
+    }
+    Ok(())
+}
+
+/// A registrar could take the hash of a name that is yet to come, and poison caches before its hold.
+fn check_look_alike(edit: &Edit, sender: Authority, zone: &View) -> Result<(), Refusal> {
+    let is_created = edit.is_new && (edit.undelegates || !edit.after.is_empty());
+    if (is_created || edit.net_deletions() < 0)
+        && names::imitated_hash(edit.cut, zone.origin()).is_some()
+        && !legacy::updates::has_no_look_alikes(sender.level)
+    {
+        let may_have_it = !is_created || sender.role == Role::Backend;
+        return Refusal::NameLikeHash
+            .unless(may_have_it && !look_alikes::collides(zone.draft, edit.cut));
     }
     Ok(())
 }
@@ -101,21 +116,26 @@ fn check_marks(edit: &Edit, rank: Holder) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn check_counts(edit: &Edit, level: Level) -> Result<(), Refusal> {
+fn check_counts(edit: &Edit, Authority { level, role, .. }: Authority) -> Result<(), Refusal> {
     let fits = |rtypes: &[Rtype], limit: usize| {
         let records = || edit.after.iter().filter(|record| rtypes.contains(&record.rtype));
         records().count() <= limit || records().all(|record| edit.before.contains(record))
     };
     let addresses = [Rtype::A, Rtype::AAAA];
-    // An imported hoster with more glue than that can still renumber its hosts.
-    let had = edit.before.iter().filter(|it| addresses.contains(&it.rtype));
-    let max_glue = legacy::updates::max_glue(level).unwrap_or(MAX_GLUE.max(had.count()));
+    let had = edit.before.iter().filter(|it| addresses.contains(&it.rtype)).count();
+    // Only its size limits a provider's delegation. Large ones slow down their neighbours' updates and
+    // their users' referrals, so no registrar can make one by itself.
+    let is_provider = (had > MAX_GLUE || role == Role::Backend)
+        && edit.has_ns()[1]
+        && !legacy::updates::has_no_providers(level);
+    let max_glue = if is_provider { usize::MAX } else { MAX_GLUE.max(had) };
+    let max_glue = legacy::updates::max_glue(level).unwrap_or(max_glue);
     Refusal::TooManyNs.unless(fits(&[Rtype::NS], MAX_NS))?;
     Refusal::TooManyDs.unless(fits(&[Rtype::DS], MAX_DS))?;
     Refusal::TooMuchGlue.unless(fits(&addresses, max_glue))
 }
 
-/// Only a delegation with imported records beyond the counts can fail this.
+/// Only a delegation with records beyond the counts can fail this.
 fn check_size(edit: &Edit, level: Level) -> Result<(), Refusal> {
     if let Some(old) = legacy::updates::check_size(level, parts(&edit.before), parts(&edit.after)) {
         return old;
@@ -123,21 +143,28 @@ fn check_size(edit: &Edit, level: Level) -> Result<(), Refusal> {
     let grows = |it: &[Record]| it.len() > edit.before.rrset(it[0].name, it[0].rtype).len();
     let is_loadable = |it: &[Record]| it.len() <= loadable::MAX_RRSET_RECORDS || !grows(it);
     Refusal::TooMuchGlue.unless(edit.after.rrsets().all(is_loadable))?;
-    rules::check_change(true, parts(&edit.before), parts(&edit.after)).or(Err(Refusal::Unprovable))
+    let max_bytes = legacy::updates::max_records_bytes(level).unwrap_or(rules::MAX_RECORDS_BYTES);
+    rules::check_change(true, parts(&edit.before), parts(&edit.after), max_bytes)
+        .or(Err(Refusal::Unprovable))
 }
 
 fn parts<'a>(records: &Records<'a>) -> impl Iterator<Item = Part<'a>> + Clone {
     records.iter().map(|record| (record.name, record.rtype, record.rdata))
 }
 
-fn check_record(record: &Record, before: &Records, origin: &[u8]) -> Result<(), Refusal> {
+fn check_record(
+    record: &Record,
+    before: &Records,
+    origin: &[u8],
+    level: Level,
+) -> Result<(), Refusal> {
     let Record { name, rtype, ttl, rdata } = *record;
     let same_ttl = || before.rrset(name, rtype).first().is_some_and(|old| old.ttl == ttl);
     Refusal::TtlTooLong.unless(ttl <= MAX_TTL_S || same_ttl())?;
     if before.contains(record) {
         return Ok(());
     }
-    check_name(name, origin)?;
+    check_name(name, origin, level)?;
     match rtype {
         Rtype::NS => Refusal::NotHostName.unless(is_host_name(rdata, origin)),
         Rtype::DS => Refusal::BadDs.unless(is_sound_ds(rdata)),
@@ -145,8 +172,9 @@ fn check_record(record: &Record, before: &Records, origin: &[u8]) -> Result<(), 
     }
 }
 
-fn check_name(name: &[u8], origin: &[u8]) -> Result<(), Refusal> {
+fn check_name(name: &[u8], origin: &[u8], level: Level) -> Result<(), Refusal> {
     Refusal::NotHostName.unless(is_host_name(name, origin))?;
+    Refusal::NameLikeHash.unless(!legacy::updates::refuses_look_alike(level, name, origin))?;
     Ok(names::check(&name[..name.len() - origin.len()], origin.len())?)
 }
 

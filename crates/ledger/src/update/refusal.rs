@@ -88,15 +88,20 @@ pub enum Refusal {
     TooManyNs = 43,
     #[error("a delegation has at most {MAX_DS} DS records")]
     TooManyDs = 44,
-    #[error("a delegation has at most {MAX_GLUE} glue records")]
+    #[error(
+        "a delegation has at most {MAX_GLUE} glue records, unless the registry has given it more"
+    )]
     TooMuchGlue = 45,
     #[error("an update changes at most {MAX_NAMES} delegations and names above them: split it")]
     TooManyNames = 46,
-    #[error("{}", UnsafeName::LikeHash)]
+    #[error(
+        "the label looks like an NSEC3 hash (32 characters from 0-9 and a-v): only the registry can \
+         register it, and only if no name has that hash"
+    )]
     NameLikeHash = 47,
     #[error("{}", UnsafeName::TooLong)]
     NameTooLong = 48,
-    #[error("the delegation would be too large: delete some of its imported records")]
+    #[error("the delegation would be too large: delete some of its records")]
     Unprovable = 49,
 
     // The operators' doing.
@@ -201,7 +206,6 @@ impl Refusal {
 impl From<UnsafeName> for Refusal {
     fn from(why: UnsafeName) -> Self {
         match why {
-            UnsafeName::LikeHash => Self::NameLikeHash,
             UnsafeName::TooLong => Self::NameTooLong,
         }
     }

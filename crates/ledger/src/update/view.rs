@@ -7,7 +7,7 @@
 use super::{
     allowance::{excess_bytes, glue_leaves},
     edit::Edit,
-    limits::{HELD_GLUE_BYTES, UNCHANGED_HELD_GLUE_BYTES},
+    limits::{HELD_GLUE_BYTES, ORDINARY_PROVIDER_BYTES, UNCHANGED_HELD_GLUE_BYTES},
     records::Records,
 };
 use crate::{
@@ -73,11 +73,22 @@ pub(super) struct View<'a> {
     /// What the update may still read and write beyond the ordinary size of each delegation. Once it is
     /// negative the zone is read no more, and looks empty: the caller must then refuse the update.
     pub rewrite_bytes: i64,
+    /// What has been added to that for the first [provider](ORDINARY_PROVIDER_BYTES) that needed it.
+    pub overdraft_bytes: i64,
+    may_overdraw: bool,
 }
 
 impl<'a> View<'a> {
-    pub fn new(draft: &'a Draft, books: &'a Overlay, rewrite_bytes: i64) -> Self {
-        Self { draft, books, seen: BTreeMap::new(), rewrite_bytes }
+    pub fn new(draft: &'a Draft, books: &'a Overlay, rewrite_bytes: i64, level: Level) -> Self {
+        let may_overdraw = !legacy::updates::has_no_providers(level);
+        Self {
+            draft,
+            books,
+            seen: BTreeMap::new(),
+            rewrite_bytes,
+            overdraft_bytes: 0,
+            may_overdraw,
+        }
     }
 
     pub fn origin(&self) -> &'a [u8] {
@@ -126,7 +137,9 @@ impl<'a> View<'a> {
         if before.is_empty() != after.is_empty() || edit.marks.holds.any() != edit.holds.any() {
             let neighbours = below(cut, self.origin()).map(|name| self.draft.neighbour(name));
             let own = neighbours.filter(|(owner, _)| *owner == edit.owner);
-            self.rewrite_bytes -= own.map(|(_, bytes)| excess_bytes(bytes)).sum::<i64>();
+            // No name is refused because it follows a provider.
+            let most = if self.may_overdraw { ORDINARY_PROVIDER_BYTES } else { usize::MAX };
+            self.rewrite_bytes -= own.map(|(_, it)| excess_bytes(it.min(most))).sum::<i64>();
         }
     }
 
@@ -202,6 +215,11 @@ impl<'a> View<'a> {
             // The apex is the registry's, and its size is no registrar's doing.
             if name != self.draft.origin().as_slice() {
                 self.rewrite_bytes -= excess_bytes(records.bytes());
+            }
+            if self.may_overdraw && self.overdraft_bytes == 0 {
+                self.overdraft_bytes =
+                    records.bytes().saturating_sub(ORDINARY_PROVIDER_BYTES) as i64;
+                self.rewrite_bytes += self.overdraft_bytes;
             }
             Found { standing, records: Rc::new(records), marks: entry.marks }
         };

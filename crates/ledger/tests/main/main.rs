@@ -9,6 +9,7 @@ mod execution;
 mod genesis;
 mod keys;
 mod levels;
+mod look_alikes;
 mod old_orders;
 mod operators;
 mod order_counts;

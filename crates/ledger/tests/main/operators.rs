@@ -140,7 +140,6 @@ fn the_registry_changes_only_its_own_records_and_keeps_the_zone_whole() {
         ("quill.", "NS", &[], Objection::BadShape),
         ("quill.", "DNSKEY", &[], Objection::Invalid),
         ("_seal.quill.", "A", &["192.0.2.1"], Objection::Invalid),
-        (&format!("{}.quill.", "v".repeat(32)), "NS", &["ns.example."], Objection::Invalid),
         (&format!("{}quill.", "a.".repeat(124)), "A", &["192.0.2.1"], Objection::Invalid),
         ("x.quill.", "TYPE23", &["\\# 3 014100"], Objection::Invalid),
         ("*.quill.", "A", &["192.0.2.1"], Objection::Invalid),

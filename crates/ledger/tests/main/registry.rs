@@ -341,10 +341,11 @@ fn an_escaped_capital_in_an_order_means_the_same_name() {
 
 #[test]
 fn a_name_that_no_import_would_take_gets_no_owner() {
-    let (mut it, like_hash) = (Registry::new(), "a".repeat(32));
-    it.order(Verb::Reserve, &[&like_hash]).unwrap();
+    let (mut it, too_long) =
+        (Registry::new(), format!("{0}.{0}.{0}.{1}", "a".repeat(63), "a".repeat(54)));
+    it.order(Verb::Reserve, &[&too_long]).unwrap();
     let refused = Err(Objection::OfName { index: 0, why: NameObjection::NotDelegable });
-    assert_eq!(it.order(Verb::Move { to: None }, &[&like_hash]), refused);
+    assert_eq!(it.order(Verb::Move { to: None }, &[&too_long]), refused);
 }
 
 #[test]

@@ -91,7 +91,7 @@ fn no_delegation_grows_beyond_what_an_import_takes() {
     let mut it = Registry::of(Level::V7, &format!("d NS a.\n{hosts}"));
     it.send(1, &ds(1)).unwrap();
     it.send(1, &ds(2)).unwrap();
-    raise(&mut it.log);
+    order(&mut it.log, Action::RaiseLevel { level: Level::V8, without: Vec::new() }).unwrap();
     let mut send = |lines: &str| {
         it.log.idle(1_000);
         it.send(1, lines)
@@ -104,6 +104,16 @@ fn no_delegation_grows_beyond_what_an_import_takes() {
     it.order(Verb::Lock, &["d"]).unwrap();
     let ds = format!("1 15 1 {}", "01".repeat(20));
     assert_eq!(set(&mut it.log, "d.quill.", "DS", &[&ds]), Err(Objection::TooManyRecords));
+    raise(&mut it.log);
+    assert_eq!(set(&mut it.log, "d.quill.", "DS", &[&ds]), Ok(()));
+
+    // With its NS this has 499,972 bytes.
+    let long = "x".repeat(46);
+    let hosts = String::from_iter((0..6_666).map(|k| format!("{long}h{k:04}.d A 192.0.2.1\n")));
+    let mut it = Registry::of(Level::NEWEST, &format!("d NS a.\n{hosts}"));
+    assert_eq!(it.send(1, "add four.d~ 60 A 192.0.2.1"), Ok(()));
+    it.log.idle(1_000);
+    assert_eq!(it.send(1, "add d~ 60 NS b."), Err(Refusal::Unprovable));
 }
 
 #[test]
@@ -125,9 +135,50 @@ fn a_held_name_with_many_hosts_can_be_shrunk_and_released() {
         it.send(1, lines).unwrap();
     }
     let gather = (100..201).map(|k| format!("delete h{k}.d~\nadd h0.d~ 60 A 192.0.2.{k}"));
-    for lines in ["add h9.d~ 60 A 192.0.2.9", &Vec::from_iter(gather).join("\n")] {
-        assert_eq!(it.send(1, lines), Err(Refusal::TooMuchGlue));
+    assert_eq!(it.send(1, &Vec::from_iter(gather).join("\n")), Err(Refusal::TooMuchGlue));
+}
+
+/// The delegation `d`, with so many hosts of six addresses.
+fn provider(hosts: usize) -> String {
+    let records =
+        |(k, n)| format!("host-{k}.ns.d A 192.0.2.{n}\nhost-{k}.ns.d AAAA 2001:db8::{n}\n");
+    let all = (0..hosts).flat_map(|k| (1..=3).map(move |n| (k, n)));
+    all.map(records).fold("d NS host-0.ns.d\n".into(), |text: String, more| text + &more)
+}
+
+#[test]
+fn a_provider_can_add_hosts_up_to_its_size_and_only_the_registry_makes_one() {
+    let add = "add new.ns.d~ 60 A 192.0.2.9";
+    for hosts in [100, 900, 1_365] {
+        let mut it = Registry::of(Level::NEWEST, &provider(hosts));
+        assert_eq!(it.send(1, add), Ok(()), "{hosts}");
+        it.log.idle(1_000);
+        let expected = if hosts < 1_365 { Ok(()) } else { Err(Refusal::Unprovable) };
+        assert_eq!(it.send(1, "add new.ns.d~ 60 A 192.0.2.10"), expected, "{hosts}");
+        it.log.idle(1_000);
+        assert_eq!(it.send(1, "delete host-7.ns.d~"), Ok(()), "{hosts}");
     }
+    assert_eq!(Registry::of(Level::V8, &provider(100)).send(1, add), Err(Refusal::TooMuchGlue));
+
+    let mut it = Registry::of(Level::NEWEST, &provider(8));
+    let five = String::from_iter((1..=5).map(|n| format!("add new.ns.d~ 60 A 192.0.2.{n}\n")));
+    assert_eq!(it.send(1, &five), Err(Refusal::TooMuchGlue));
+    it.set_role("r2", septet_ledger::Role::Backend);
+    assert_eq!([it.send(2, &five), it.send(1, add)], [Ok(()); 2]);
+}
+
+#[test]
+fn the_largest_provider_can_be_changed_and_its_registrar_pays_in_time() {
+    let long = "x".repeat(40);
+    let mut it = Registry::of(Level::NEWEST, &provider(1_050).replace("host", &long));
+    let update = it.sign(1, "add d~ 60 NS b.");
+    let started_ms = it.log.time_ms;
+    assert_eq!(it.send(1, "add new.ns.d~ 60 A 192.0.2.9"), Ok(()));
+    while crate::execution::outcome(&it.log, &update).is_none() {
+        crate::execution::run(&mut it.log, &[&update]);
+    }
+    assert_eq!(crate::execution::outcome(&it.log, &update), Some(Ok(())));
+    assert!(it.log.time_ms - started_ms > 200, "{} ms", it.log.time_ms - started_ms);
 }
 
 #[test]

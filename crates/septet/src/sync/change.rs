@@ -114,7 +114,11 @@ impl Change {
         parts.sort_by_key(|(_, growth)| if old.has_ns() { *growth } else { 0 });
         let is_large = new.records.iter().filter(|it| is_glue(it)).count() > MAX_GLUE
             && lacking(new, old).any(is_glue);
-        let middle = if is_large { balance(&mut parts)? } else { parts.len() / 2 };
+        let grows = parts.iter().map(|it| it.1).sum::<i32>() > 0;
+        let middle = match is_large.then(|| balance(&mut parts)) {
+            Some(place) if !grows => place?,
+            _ => parts.len() / 2,
+        };
         let first = BTreeSet::from_iter(parts.drain(..middle).map(|it| it.0));
         let changed = new.records.iter().filter(|it| first.contains(&part(it)));
         let kept = old.records.iter().filter(|it| !first.contains(&part(it)));
@@ -210,7 +214,7 @@ impl Change {
 }
 
 /// Mixes `parts`, which are sorted by their growth. Gives a place near the middle on neither side of
-/// which the glue grows, since the sites refuse that beyond [`MAX_GLUE`].
+/// which the glue grows, since the sites may refuse that beyond [`MAX_GLUE`].
 fn balance<T>(parts: &mut Vec<(T, i32)>) -> Option<usize> {
     let (mut left, mut sums) = (VecDeque::from(std::mem::take(parts)), vec![0]);
     while let Some(part) = if sums[parts.len()] < 0 { left.pop_back() } else { left.pop_front() } {

@@ -32,7 +32,7 @@ use crate::leaf::{Signer, edit};
 use crate::seal::SEAL_LABEL;
 use crate::trie::{Changes, Key, Overlay, Trie};
 use crate::undelegated::{self, Attached};
-use crate::{KeyId, Leaf, Name, Node, Owner, Record, Validity, ZoneKey, nsec3};
+use crate::{KeyId, Leaf, Name, Node, Owner, Record, Validity, ZoneKey, names, nsec3};
 
 /// All that a registrar controls at one zone cut.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +117,38 @@ impl Draft {
     /// it has mean nothing.
     pub fn leaf(&self, name: &[u8]) -> Option<Leaf<'_>> {
         self.value(&nsec3::hash(name)).map(Leaf::new)
+    }
+
+    /// Whether some name has this hash, with all edits so far.
+    pub fn has_hash(&self, hash: &Key) -> bool {
+        self.value(hash).is_some()
+    }
+
+    /// The delegations that the edits so far have made the owner name of an NSEC3 record.
+    pub fn new_collisions(&self) -> BTreeSet<Vec<u8>> {
+        let origin = self.origin.as_slice();
+        let mut found = BTreeSet::new();
+        for (key, leaf) in self.edited.iter().filter_map(|(key, it)| Some((key, it.as_ref()?))) {
+            let taken = names::hash_taken_by(Leaf::new(leaf), origin);
+            found.extend(
+                taken.filter(|it| self.has_hash(it)).map(|it| names::look_alike(&it, origin)),
+            );
+            if self.finished.get(key).is_none() {
+                let name = names::look_alike(key, origin);
+                found.extend(self.leaf(&name).is_some_and(|it| it.is_delegation()).then_some(name));
+            }
+        }
+        found
+    }
+
+    /// As [`Self::new_collisions`], in the whole zone.
+    pub fn all_collisions(&self) -> BTreeSet<Vec<u8>> {
+        let origin = self.origin.as_slice();
+        let parts = self.read_in_parts(|leaves| {
+            let taken = leaves.filter_map(|leaf| names::hash_taken_by(leaf, origin));
+            Vec::from_iter(taken.filter(|hash| self.has_hash(hash)))
+        });
+        parts.iter().flatten().map(|hash| names::look_alike(hash, origin)).collect()
     }
 
     /// Every leaf, with all edits so far, in no particular order.

@@ -173,6 +173,7 @@ fn build(
     zone.notes.extend(remarks.lowered_ttls.map(Note::LoweredTtls));
     zone.notes.extend(notes::of_orphan_glue(&leaves, draft.apex()));
     zone.notes.extend(notes::of_missing_glue(&leaves));
+    zone.notes.extend(draft.all_collisions().iter().map(|cut| Note::Collision(shown(cut))));
     zone.notes.extend((frame.is_changed() && !frame.is_edited()).then_some(Note::ChangedExport));
     zone.is_as_exported =
         zone.was_sealed && (frame.is_export() || chain.is_signed()) && !frame.is_changed();

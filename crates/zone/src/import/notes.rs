@@ -44,6 +44,8 @@ pub enum Note {
     AddressInHeldName(String),
     /// A name of an export that level 7 has let stay inside a registered one.
     InsideAnother(Name),
+    /// A delegation whose label is the NSEC3 hash of another name.
+    Collision(String),
     MissingGlue {
         names: usize,
         first: String,
@@ -119,6 +121,11 @@ impl Display for Note {
             Self::InsideAnother(name) => {
                 write!(f, "warning: {name}. is dropped, since it lies inside a registered name")
             }
+            Self::Collision(cut) => write!(
+                f,
+                "warning: the delegation {cut} spells the NSEC3 hash of another name, which it could \
+                 make bogus. A cluster keeps it on hold"
+            ),
             Self::Duplicates(lines) => write!(f, "dropped duplicate records: {lines}"),
             Self::LoweredTtls(lines) => {
                 write!(f, "warning: records whose TTL was lowered to their RRset's lowest: {lines}")

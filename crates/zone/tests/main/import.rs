@@ -106,8 +106,6 @@ fn a_bad_entry_is_reported_with_its_line_and_reason() {
         ("x TYPE255 \\# 0", "not supported"),
         ("x KX \\# 3 000100", "not supported"),
         ("x TYPE23 \\# 3 014100", "not supported"),
-        ("0123456789ABCDEFGHIJKLMNOPQRSTUV NS a", "NSEC3 hash"),
-        ("x.0123456789abcdefghijklmnopqrstuv TXT a", "NSEC3 hash"),
         (&format!("{}ab NS a", "a.".repeat(122)), "at most 253 octets"),
         ("$INCLUDE /etc/passwd", "$INCLUDE is not supported"),
         ("$WHAT", "not a directive"),

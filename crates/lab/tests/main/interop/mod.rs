@@ -13,6 +13,7 @@ mod renewal;
 mod repeats;
 mod resend;
 pub mod secondaries;
+mod shapes;
 mod sizes;
 mod validators;
 mod wire;

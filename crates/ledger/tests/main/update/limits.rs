@@ -63,7 +63,7 @@ fn the_deepest_name_fits() {
 }
 
 #[test]
-fn no_name_can_be_at_or_below_the_owner_of_an_nsec3_record() {
+fn no_registrar_creates_a_name_at_or_below_one_that_looks_like_an_nsec3_hash() {
     let label = septet_zone::nsec3::label(&septet_zone::nsec3::hash(name("ink.quill").as_slice()));
     let hash = str::from_utf8(&label[1..]).unwrap();
     for (cut, outcome) in [

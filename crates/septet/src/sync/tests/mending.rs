@@ -31,13 +31,13 @@ fn each_line_of_an_owners_file_is_used_or_reported() {
 /// Bug 1424.
 #[test]
 fn a_mark_that_does_not_fit_stops_only_its_own_name() {
-    let hash = "a".repeat(32);
+    let too_long = format!("{0}.{0}.{0}.{1}", "a".repeat(63), "a".repeat(54));
     for (name, rest) in [
         ("www.a", "- reserved"),
         ("www.a", "r1 locked"),
         ("www.a", "r1 held | www.a.quill. 60 NS a."),
         ("a", "r1 held | a.quill. 60 NS c."),
-        (&hash, "r1 held"),
+        (&too_long, "r1 held"),
     ] {
         let mut it = Registry::new(Level::NEWEST, "a NS a.\nb NS a.\n");
         let (zone, owners) =
@@ -384,7 +384,7 @@ fn only_a_back_end_registers_a_name_without_ns_records_and_only_where_it_could_d
 fn a_name_that_no_zone_may_have_is_left_as_it_is_and_the_others_go_on() {
     let it = Registry::new(Level::NEWEST, &format!("a NS a.\na {DS}\n"));
     for lines in [
-        format!("northlakesfireprotectiondistrict NS a.\na NS a.\na {DS}"),
+        format!("{}b NS a.\na NS a.\na {DS}", "b.".repeat(123)),
         "a CNAME b.".into(),
         "*.a A 192.0.2.1".into(),
         format!("a {DS}"),
@@ -535,4 +535,17 @@ fn a_name_that_has_outgrown_the_import_does_not_stop_an_undo_with_edited_files()
     assert!(owners.contains("d.quill. r1 held"));
     it.script("add thief~ 60 NS a.");
     assert_eq!(it.sync(BACKEND, &zone, Some(&owners)), ["delete thief"]);
+}
+
+#[test]
+fn a_back_end_brings_in_a_look_alike_and_a_provider_and_then_more_of_its_hosts() {
+    let zone = |hosts| {
+        let host = |k| format!("h{k}.ns.big A 192.0.2.1\nh{k}.ns.big AAAA 2001:db8::1\n");
+        let hosts = String::from_iter((0..hosts).map(host));
+        format!("{APEX}a NS a.\nthebestplumbersinsanfranciscoinc NS a.\nbig NS h0.ns.big\n{hosts}")
+    };
+    let mut it = Registry::new(Level::NEWEST, "a NS a.\n");
+    assert_eq!(it.sync(BACKEND, &zone(450), None).len(), 2);
+    assert_eq!(it.sync(BACKEND, &zone(900), None), ["change big"]);
+    assert!(it.sync(BACKEND, &zone(900), None).is_empty());
 }
