@@ -358,3 +358,17 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "The brake has refused a key's deletions: run septet status, and see docs/registry.md."
+
+  - name: the rate limit bites at a mirror, and hardly at a site
+    interval: 1m
+    input_series:
+      - { series: 'septet_rate_limited_total{action="dropped",job="mirrors",instance="m"}', values: 0+400x20 }
+      - { series: 'septet_rate_limited_total{action="slipped",job="mirrors",instance="m"}', values: 0+400x20 }
+      - { series: 'septet_rate_limited_total{action="dropped",job="septet",instance="a"}', values: 0+400x20 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: SeptetRateLimiting
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: m }
+            exp_annotations:
+              summary: "m drops or truncates replies, and its log names an address: exempt it if it is a real resolver. See docs/serving.md."

@@ -28,3 +28,23 @@ above 120. These are microseconds of processor time for a query, the median and 
 
 The difference is within the noise. There was one client network, so many threads and many slots
 are not measured.
+
+## A large resolver
+
+Of 5,000 distinct referrals a second from one address, release 0.2.0 dropped 37% and truncated 37%, and neither the status nor an alert said so. Leaving names out of the key had been right for forgers and wrong for resolvers.
+The bytes below are calculated, for one site and one victim's network, with referrals of 1,232 bytes as a forger would choose them.
+
+| Option | Such a resolver | Referrals to a victim, MB a second: one name; a list of names |
+|---|---|--:|
+| 1,000 of each class, as before | Is limited | 1.2; 1.2 |
+| 10,000 of each class | Passes | 12; 12, and ten times the denials too |
+| A limit for each name alone, as in BIND | Passes | Under 0.1; no limit |
+| More for a network that has come over TCP or with a cookie | Passes only if it does that, and anyone's own network qualifies | 1.2; 1.2, but for networks with a resolver |
+| 1,000, and beyond that 4 MB for distinct names (chosen) | Passes | 1.2; 5.2 |
+
+The second allowance counts bytes, so that it gives a resolver many small referrals and a forger few large ones. A referral counts for its delegation and not for its question, which a forger can vary for free.
+Below the first limit nothing is hashed or parsed, so the usual path is as before. A site that answers a forger with a list of names sends 4 MB a second more, and no further.
+
+The table of names has fingerprints, unlike the table of counts. Without them about 3% of 4,000 names would meet in a slot and pass for repeats. With them a flood can evict a name, which then passes for new, but only within the 4 MB.
+
+A status is public, so it has only a count. The address goes to the log, once a minute.

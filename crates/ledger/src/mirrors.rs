@@ -121,6 +121,8 @@ pub struct MirrorStatus {
     pub silent_ms: Option<u64>,
     /// The serial that the replica served then.
     pub serial: Option<u32>,
+    /// As [`Status::rate_limited`](crate::Status::rate_limited), by what it said then.
+    pub rate_limited: u32,
 }
 
 /// The last transfer to one stock secondary. A status is public, so it has no address.

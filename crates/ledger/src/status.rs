@@ -123,6 +123,8 @@ pub struct Status {
     /// The stock secondaries that it or its mirrors have served.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub secondaries: Vec<crate::SecondaryStatus>,
+    /// The replies that its rate limit has dropped or truncated in the last one to two minutes.
+    pub rate_limited: u32,
     /// For the plots of the status page.
     pub traffic: Traffic,
 }

@@ -213,6 +213,7 @@ impl Mirror {
             height: version.map_or(0, |it| it.height()),
             release: Some(env!("CARGO_PKG_VERSION").into()),
             secondaries: secondaries(self.node.meter.now()),
+            rate_limited: septet_server::rate_limited_lately(self.node.meter.now()),
             protocol: cluster.protocol,
             signature_lifetime_s: cluster.genesis.settings.signature_lifetime_s,
             ..Status::default()
@@ -385,7 +386,9 @@ impl Mirror {
             let messages =
                 ask.into_iter().chain(report.map(ToReplica::Secondaries)).chain(challenge);
             let tick = is_heartbeat.then(|| self.exposed.take_wanted_tick()).flatten();
+            let limited = is_heartbeat.then(|| septet_server::rate_limited_lately(asked_at));
             let messages = messages.chain(tick.map(ToReplica::TickAfter));
+            let messages = messages.chain(limited.map(ToReplica::RateLimited));
             link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
         }
     }

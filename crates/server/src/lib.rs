@@ -58,6 +58,7 @@ pub use crate::demand::Demand;
 pub use crate::exposed::Exposed;
 pub use crate::fences::{FactSet, Fences};
 use crate::front::Front;
+pub use crate::front::rate_limited_lately;
 pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::listener::{Capacity, Listener, Slot, source_of};

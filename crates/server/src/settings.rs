@@ -74,6 +74,10 @@ impl Networks {
 pub struct RateLimit {
     /// Replies of one class to one /24 or /56. 0 is no limit.
     pub per_second: u32,
+    /// Beyond those, replies about distinct names of the zone may take so many kB in a second. The
+    /// default is four times `per_second`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub distinct_kb_per_second: Option<u32>,
     /// Of this many replies over the limit, one is sent empty and truncated. 0 drops all.
     pub slip: u32,
     /// Never limited, like clients with a valid cookie.
@@ -82,7 +86,12 @@ pub struct RateLimit {
 
 impl Default for RateLimit {
     fn default() -> Self {
-        RateLimit { per_second: 1000, slip: 2, exempt: loopback().into() }
+        RateLimit {
+            per_second: 1000,
+            distinct_kb_per_second: None,
+            slip: 2,
+            exempt: loopback().into(),
+        }
     }
 }
 

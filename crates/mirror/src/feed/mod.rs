@@ -98,6 +98,7 @@ struct Admitted {
     places: Mutex<Places>,
     budget: Budget,
     /// When it last said that it serves, and the serial that was exposed then.
+    rate_limited: Mutex<u32>,
     last_served: Mutex<Option<(Duration, Option<u32>)>>,
     secondaries: Mutex<Vec<SecondaryStatus>>,
 }
@@ -117,6 +118,7 @@ impl Feed {
             places: Places::new(LINKS_PER_MIRROR).into(),
             budget: Budget::new(),
             last_served: Mutex::default(),
+            rate_limited: Mutex::default(),
             secondaries: Mutex::default(),
         };
         let mirrors = admitted.iter().map(admit).map(Arc::new).collect();
@@ -222,6 +224,7 @@ impl Feed {
                 name: mirror.card.name.clone(),
                 silent_ms: last_served.map(|(at, _)| now.saturating_sub(at).as_millis() as u64),
                 serial: last_served.and_then(|(_, serial)| serial),
+                rate_limited: *mirror.rate_limited.lock(),
             }
         };
         status.mirrors = self.mirrors.iter().map(of).collect();
@@ -333,7 +336,10 @@ async fn send_first(
         message = match link::receive(receiver).await? {
             ToReplica::Part(at, digests) => fetch::part(version.snapshot.trie(), at, &digests),
             ToReplica::Ask(stamp) => return Ok(stamp),
-            ToReplica::Secondaries(_) | ToReplica::Challenge(_) | ToReplica::TickAfter(_) => {
+            ToReplica::Secondaries(_)
+            | ToReplica::Challenge(_)
+            | ToReplica::TickAfter(_)
+            | ToReplica::RateLimited(_) => {
                 bail!("it sends a message out of turn")
             }
         };

@@ -90,6 +90,7 @@ impl<'a> Subscription<'a> {
                     *self.challenge.lock() = Some(challenge);
                 }
                 ToReplica::TickAfter(serial) => self.feed.exposed.want_tick_after(serial),
+                ToReplica::RateLimited(count) => *self.mirror.rate_limited.lock() = count,
                 ToReplica::Part(..) => bail!("it wants a part after its first ask"),
             }
         }

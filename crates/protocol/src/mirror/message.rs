@@ -43,6 +43,8 @@ pub enum ToReplica {
     Challenge(Challenge),
     /// A transfer waits for the serial to tick beyond this one.
     TickAfter(u32),
+    /// For the site's status: how many replies it has lately limited. It is sent with the secondaries.
+    RateLimited(u32),
 }
 
 /// From a replica.

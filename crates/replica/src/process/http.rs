@@ -98,6 +98,7 @@ impl Port {
         let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
         status.problems.extend_from_slice(&problems.lock());
         status.secondaries = septet_protocol::secondaries(self.replica.node.meter.now());
+        status.rate_limited = septet_server::rate_limited_lately(septet_server::uptime());
         feed.iter().for_each(|feed| feed.report(&mut status));
         status.traffic.queries = septet_server::counts().by_code.iter().map(|(.., n)| n).sum();
         status

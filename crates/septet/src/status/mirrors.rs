@@ -1,4 +1,4 @@
-//! The mirrors and the secondaries of one site. It is believed about them, since they are its own.
+//! The mirrors, the secondaries and the rate limit of one site. It is believed about them, since they are its own.
 
 use super::{screen::span, summary::Health};
 use crate::text::printable;
@@ -7,6 +7,8 @@ use serde::Serialize;
 
 /// A mirror says ten times a second that it serves. One that has not for this long is taken to be down.
 const SILENT_MS: u64 = 2_000;
+/// The rate limit bites once it has held back so many replies in one to two minutes.
+const MANY_LIMITED: u64 = 1_000;
 /// More are only counted.
 const MAX_NAMES: usize = 8;
 
@@ -17,13 +19,14 @@ pub struct Downstream {
     mirrors: Vec<MirrorStatus>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     secondaries: Vec<SecondaryStatus>,
+    rate_limited: u32,
 }
 
 impl Downstream {
     pub fn of(report: &Status) -> Self {
         let is_named = |it: &&MirrorStatus| MirrorCard::check_name(&it.name).is_ok();
         let mirrors = report.mirrors.iter().filter(is_named).cloned().collect();
-        Self { mirrors, secondaries: report.secondaries.clone() }
+        Self { mirrors, secondaries: report.secondaries.clone(), rate_limited: report.rate_limited }
     }
 
     fn silent(&self) -> impl Iterator<Item = &MirrorStatus> {
@@ -57,6 +60,15 @@ impl Downstream {
         );
         (!names.is_empty()).then_some((Health::Warning, advice))
     }
+
+    pub fn rate_limit_finding(&self, site: Site) -> Option<(Health, String)> {
+        let at_mirrors = self.mirrors.iter().filter(|it| is_heard(it)).map(|it| it.rate_limited);
+        let count: u64 = at_mirrors.chain([self.rate_limited]).map(u64::from).sum();
+        let advice = format!(
+            "The rate limit of site {site} or its mirrors has dropped or truncated {count} replies in the last two minutes. Their logs name an address. If that is a real resolver, exempt it: see docs/serving.md."
+        );
+        (count > MANY_LIMITED).then_some((Health::Warning, advice))
+    }
 }
 
 fn is_heard(mirror: &MirrorStatus) -> bool {
@@ -73,6 +85,7 @@ mod tests {
             name: name.into(),
             silent_ms,
             serial,
+            rate_limited: 600,
         };
         let mirrors = [
             ("a", Some(5), Some(u32::MAX)),
@@ -94,5 +107,8 @@ mod tests {
         assert_eq!(site.lines(4, Some(1)), expected);
         assert!(site.finding(4).unwrap().1.starts_with("Site 4 does not hear its mirrors b, c:"));
         assert!(Downstream::default().finding(4).is_none());
+        assert!(site.rate_limit_finding(4).is_none(), "only one mirror is heard");
+        let site = Downstream { rate_limited: 500, ..site };
+        assert!(site.rate_limit_finding(4).unwrap().1.contains("truncated 1100 replies"));
     }
 }

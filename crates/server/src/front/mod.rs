@@ -15,6 +15,7 @@ use septet_zone::answer::{Kind, Query, Transport};
 use septet_zone::trie::Key;
 
 use self::cookie::{CLIENT_BYTES, Cookie, Cookies};
+pub use self::limit::rate_limited_lately;
 use self::limit::{Fate, Limiter};
 use crate::counts;
 use crate::respond::Out;

@@ -60,7 +60,8 @@ fn nsid_is_told_only_when_asked_and_also_after_a_wait() {
 #[test]
 fn a_flood_is_limited_but_not_cookies_or_tcp_or_other_classes() {
     const FLOOD: u16 = 100;
-    let rate_limit = RateLimit { per_second: 3, slip: 2, exempt: vec![] };
+    let rate_limit =
+        RateLimit { per_second: 3, distinct_kb_per_second: Some(0), slip: 2, exempt: vec![] };
     let fixture = Fixture::set(Settings { rate_limit, ..Settings::default() });
     fixture.exposed.publish(snapshot(1));
     let (udp, tcp) = (Udp::to(fixture.address), Tcp::to(fixture.address));
@@ -89,7 +90,8 @@ fn a_flood_is_limited_but_not_cookies_or_tcp_or_other_classes() {
 #[test]
 fn replies_to_junk_updates_are_limited_and_do_not_use_up_acknowledgments() {
     const FLOOD: u16 = 100;
-    let rate_limit = RateLimit { per_second: 3, slip: 2, exempt: vec![] };
+    let rate_limit =
+        RateLimit { per_second: 3, distinct_kb_per_second: Some(0), slip: 2, exempt: vec![] };
     let fixture = Fixture::set(Settings { rate_limit, ..Settings::default() });
     let (udp, started) = (Udp::to(fixture.address), Instant::now());
     for id in 0..=FLOOD {

@@ -129,7 +129,8 @@ fn a_notify_that_is_answered_with_an_error_is_not_repeated() {
 /// Bug 669.
 #[test]
 fn the_refusal_of_an_update_keeps_its_code_under_the_rate_limit() {
-    let rate_limit = RateLimit { per_second: 1, slip: 1, exempt: vec![] };
+    let rate_limit =
+        RateLimit { per_second: 1, distinct_kb_per_second: Some(0), slip: 1, exempt: vec![] };
     let fixture =
         serving_with(Secondaries::default(), Settings { rate_limit, ..Settings::default() });
     let mut replies = std::iter::repeat_with(|| exchange(&fixture, update(1), SOUND).0);

@@ -287,7 +287,9 @@ impl Summary {
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {
             let own = [row.finding(witnesses.threshold, self), row.suspicion(witnesses.threshold)];
-            own.into_iter().chain(row.problem_findings()).chain([row.downstream.finding(row.id)])
+            own.into_iter()
+                .chain(row.problem_findings())
+                .chain([row.downstream.finding(row.id), row.downstream.rate_limit_finding(row.id)])
         });
         let findings = witnesses.dates.findings().into_iter().chain(of_zone);
         let findings = findings
