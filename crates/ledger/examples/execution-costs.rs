@@ -3,7 +3,8 @@
 //! `cargo run --release --example execution-costs -- DELEGATIONS` signs a zone with blank
 //! signatures, and then runs blocks of several sizes through it. The zone and the mix of updates
 //! are like those of `septet-lab larkspur`. It prints the CPU time of each stage in microseconds,
-//! from the fastest of several rounds. See `journal/execution-cost.md`.
+//! from the fastest of several rounds, and the bytes of the steps.
+//! See `journal/execution-cost.md`.
 //!
 //! With `DELEGATIONS MINUTES` it runs 10,000 updates a second of the log's time for so long instead,
 //! and prints the memory that they leave in use. A minute uses up 120,000 delegations. See
@@ -154,6 +155,8 @@ struct Bench {
     signed: State,
     sealed: VecDeque<Version>,
     spent: [Duration; STAGES.len()],
+    /// What the store would have appended to its journal.
+    step_bytes: usize,
 }
 
 impl Bench {
@@ -194,6 +197,7 @@ impl Bench {
             signed: log.state().clone(),
             sealed: VecDeque::new(),
             spent: Default::default(),
+            step_bytes: 0,
         }
     }
 
@@ -246,7 +250,7 @@ impl Bench {
         self.ledger.rebase(&self.signed);
         end_stage();
         let (version, step) = unsealed.seal([0; 64]);
-        black_box(borsh::to_vec(&step).unwrap());
+        self.step_bytes += black_box(borsh::to_vec(&step).unwrap()).len();
         end_stage();
         self.sealed.push_back(version);
         drop((
@@ -259,15 +263,18 @@ impl Bench {
 
     /// Prints the fastest of so many `rounds` of `work`, which says how many units it has done.
     fn measure(&mut self, title: &str, rounds: usize, work: impl Fn(&mut Self) -> usize) {
+        let (mut all_units, bytes_before) = (0.0, self.step_bytes);
         let round = |_| {
             self.spent = Default::default();
             let units = work(self) as f64;
+            all_units += units;
             self.spent.map(|spent| spent.as_secs_f64() * 1e6 / units)
         };
         let total = |stages: &[f64; STAGES.len()]| stages.iter().sum::<f64>();
         let best = (0..rounds).map(round).min_by(|a, b| total(a).total_cmp(&total(b))).unwrap();
         let columns: String = best.iter().map(|us| format!("{us:9.1}")).collect();
-        println!("{title:32}{columns}{:9.1}", total(&best));
+        let bytes = (self.step_bytes - bytes_before) as f64 / all_units;
+        println!("{title:32}{columns}{:9.1}{bytes:9.0}", total(&best));
     }
 }
 
@@ -294,7 +301,8 @@ fn main() {
         return print_memory(delegations, minutes.parse().unwrap());
     }
     let mut bench = Bench::new(delegations, LIFETIME);
-    println!("{:32}{}{:>9}", "", STAGES.map(|stage| format!("{stage:>9}")).concat(), "all");
+    let stages = STAGES.map(|stage| format!("{stage:>9}")).concat();
+    println!("{:32}{stages}{:>9}{:>9}", "", "all", "bytes");
     bench.measure("a leaf of the first signing", 1, |bench| {
         while !bench.ledger.progress().renewal.whole {
             bench.block(0, 10);
@@ -312,5 +320,5 @@ fn main() {
     (0..3_000).for_each(|_| bench.block(3, 10));
     bench.measure("a block of 3", 8, |bench| (0..300).map(|_| bench.block(3, 10)).count());
     let State { zone, books, .. } = &bench.signed;
-    println!("zone: {zone:?}\nbooks: {} entries", books.len());
+    println!("zone: {zone:?}\nbooks: {} entries, {} bytes", books.len(), books.size_bytes());
 }
