@@ -2,9 +2,9 @@
 
 use crate::{
     import,
-    process::{log_to_stderr, note, say},
+    process::{log_to_stderr, note},
     stamp::NO_PROOF,
-    text::{date, record_text},
+    text::{date, for_terminal, record_text},
     update::UNKNOWN,
 };
 use anyhow::{Context, Result};
@@ -16,6 +16,7 @@ use septet_ledger::{
 use septet_zone::{Name, marks::Holder};
 use serde_json::{Value, json};
 use std::{
+    io::{ErrorKind, Write, stdout},
     path::PathBuf,
     process::ExitCode,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -75,7 +76,9 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let cluster = Cluster::load(cluster)?;
     let proven = septet_client::recent_changes(&cluster).context(NO_PROOF)?;
     let (chain, registrars) = (&proven.chain, &proven.registrars);
-    let named = |by: String| registrars.named(&by).with_context(|| format!("no registrar is {by}"));
+    let named = |by: String| {
+        registrars.named(&by).with_context(|| format!("no registrar has the name {by}"))
+    };
     let by = by.map(named).transpose()?.map(Author::Registrar);
     let since_ms = since.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
     let since_ms = since_ms.as_millis() as u64;
@@ -103,7 +106,11 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
                 }
                 for change in changes.into_iter().flatten().flatten().filter(is_wanted) {
                     let tell = if json { as_json } else { as_text };
-                    say(tell(&change, registrars));
+                    match stdout().write_all(for_terminal(tell(&change, registrars)).as_bytes()) {
+                        // The rest may be gigabytes.
+                        Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(status),
+                        written => written.context("cannot write the changes")?,
+                    }
                     count += 1;
                 }
             }

@@ -126,10 +126,14 @@ impl History {
 /// Over [`CHANGES`] changes of these `names`, or else all from the Unix time on that it gives.
 fn newest_first(state: &State, names: &[Name], archive: Archive) -> (Vec<Found>, u32) {
     let (chain, mut found) = (Chain::of(&state.books), Vec::<Found>::new());
+    // A name that is only ever confirmed may be in thousands.
+    let mut volumes_left = 2 * CHANGES;
     for volume in chain.volumes() {
-        let is_wanted = found.len() <= CHANGES && volume.number >= chain.head.window.0;
+        let is_wanted =
+            found.len() <= CHANGES && volumes_left > 0 && volume.number >= chain.head.window.0;
         let changes = is_wanted.then(|| chain.changes(&volume, Some(names), archive));
         let Some(changes) = changes.flatten() else { return (found, volume.latest_s + 1) };
+        volumes_left -= usize::from(!changes.is_empty());
         for Dated { number, time_ms, entry, .. } in changes.into_iter().rev() {
             // The parts of one entry get numbers of their own.
             let parts = entry.what.into_iter().enumerate().rev();

@@ -172,3 +172,16 @@ fn no_byte_of_a_proof_can_be_changed_to_hide_a_change() {
         assert!(verdict(&lie).is_none_or(|it| it == Some(true)), "{at}");
     }
 }
+
+#[test]
+fn a_history_has_the_last_changes_and_repeated_updates_push_none_out() {
+    let mut it = Registry::of(Level::NEWEST, "ink NS a.\n");
+    let history = |it: &Registry| History::of(it.log.state(), &name("ink.quill."));
+    it.send(1, "add ink~ 60 NS b.").unwrap();
+    (0..20).for_each(|_| it.send(1, "add ink~ 60 NS b.").unwrap());
+    assert!(history(&it).events.iter().map(|it| &it.what).eq(["changed", "confirmed"]));
+    assert_eq!(history(&it).since_s, 0);
+    (0..20).for_each(|ttl| it.send(1, &format!("add ink~ {ttl} NS b.")).unwrap());
+    let History { since_s, events } = history(&it);
+    assert!(since_s > 0 && events.iter().map(|it| &it.what).eq(["changed"; 16]), "{events:?}");
+}
