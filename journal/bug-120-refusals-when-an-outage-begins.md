@@ -68,3 +68,15 @@ and PowerDNS Recursor 22, 24 and 22. That is what the arithmetic gives: three wa
 
 Beside silent sites, PowerDNS Recursor gave no SERVFAIL, but in 4 of 12 runs 54 to 96 of its replies took over 5 s. In the other eight none did. It waits 1.5 s for each silent server, so it probably
 depends on whether it happens to prefer those. That was not checked, nor how it fares when stock servers fall silent.
+
+## The promise of 3 s was false between continents
+
+A silent site counts as absent after 1.8 s and eight delays, and the pledges take about one more round trip. [`measure.py`](../experiments/outage-start/measure.py) froze three random replicas of seven under updates,
+and asked each survivor for 25 referrals a second. These are the times to a survivor's first answer, with a `quick` build, the shared clock, and a load average near 100 on 32 cores.
+
+| Between sites | Runs | Earliest and latest survivor, s |
+|---|--:|--:|
+| 25 ms | 2 | 2.12 to 2.23 |
+| `deploy/world.csv` | 4 | 3.33 to 3.67 |
+
+A shorter wait would let a shorter stall give a stale answer, so the text was corrected instead. It now says 2 s and 12 delays where that is over 3 s, which leaves 0.3 s on the map.
