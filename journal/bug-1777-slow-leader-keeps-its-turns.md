@@ -7,7 +7,7 @@ Once half of all seeds drew `never_paused = false`, seed 1 was among them. The t
 With the shared clock, which the test had in release 0.2.0, both are benched.
 
 **Cause.** Not traced. It takes 14.7 s even for the first leader, so the attack seems to lie near the tolerance in `pacemaker/reputation.rs`, and small shifts of timing decide the outcome.
-That would also explain why [mending the charge for the first view](pacemaker.md#a-bug-that-the-move-found-and-that-is-open) made the same test fail. So the clock is probably not the cause.
+So the clock is probably not the cause. A later change of the schedule of tasks tipped the run with the shared clock too.
 
 **What was done.** The test names the shared clock, and is then the run of 0.2.0 again. The run with the other clock stays, with the same seed and expectation, as `known_bug_1777_...`.
 We did not tune the tolerance, since deadlines for a stable leader are to replace this rule. They must pass both runs.

@@ -93,7 +93,7 @@ pub(crate) fn note(folder: &Folder) {
 
 /// Whether the site's administrator has called it a trial, whose files may lie in memory.
 pub(crate) fn allows_memory() -> bool {
-    env::var_os(ALLOW_MEMORY_VARIABLE).is_some()
+    env::var_os(ALLOW_MEMORY_VARIABLE).is_some_and(|value| value == "1")
 }
 
 /// Fails if a folder lies in memory. A trial may want that: a site that its `peers` reach on

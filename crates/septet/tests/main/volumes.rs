@@ -308,6 +308,7 @@ fn a_real_site_is_made_in_memory_only_on_request() {
         key.display()
     );
     machine.fail(&init, "lies in memory");
+    Machine::with_env("SEPTET_ALLOW_TMPFS", "0").fail(&init, "lies in memory");
     Machine::with_env("SEPTET_ALLOW_TMPFS", "1").succeed(&init);
 }
 
