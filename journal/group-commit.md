@@ -22,7 +22,9 @@ The trap is that Simplex counts its own vote as soon as it has sent it. It can t
 | All that the engine gives out waits for its latest vote | A finalization would wait for the votes of later views, which is one more stage |
 | **A certificate, and its report, wait for the own vote of the same view and kind** | Chosen |
 
-A vote to nullify still stops the engine. Otherwise it could enter the next term while the report of the nullification was held, and the pacemaker would give that term up too.
+A nullification that counts an unsent vote still stops the engine. Otherwise it could enter the next term while the report was held, and the pacemaker would give that term up too.
+At first each vote to nullify stopped it. A slow site that had quit a term then gave up one pipelined view after the other, for two flushes each, and read the waiting nullification after 4 s.
+The simulator also caught a vote that left without being on disk. The engine had finalized and pruned its view before the flush began. A section now stays until its votes have left.
 We first held the call to certify as well. That is needless, since the vote to finalize lies behind the vote to notarize in the journal. It cost a slow site a whole stage.
 
 ## Figures

@@ -248,6 +248,9 @@ impl certificate::Scheme for Scheme {
         J: IntoIterator<Item = &'a Attestation<Self>>,
         J::IntoIter: Send,
     {
+        if let (Subject::Nullify { round }, Some(unsent)) = (&subject, &self.unsent) {
+            unsent.note_nullification(round.view().get());
+        }
         certificate::verify_then_assemble::<_, _, D, _, _>(
             self, rng, subject, pending, verified, strategy,
         )

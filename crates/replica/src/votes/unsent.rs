@@ -6,7 +6,15 @@ use futures::{
     stream::FuturesUnordered,
 };
 use septet_follower::runtime::Watched;
-use std::{collections::BTreeSet, fmt, sync::Arc, task::Poll};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    task::Poll,
+};
 
 /// An engine stops while so much waits, as it does for a disk or a witness that hangs. Flushes of
 /// 200 ms hold about 200 votes, certificates and reports.
@@ -29,7 +37,10 @@ pub struct Unsent(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    votes: Watched<BTreeSet<VoteId>>,
+    /// Each with whether the engine has handed it over to be sent.
+    votes: Watched<BTreeMap<VoteId, bool>>,
+    /// The latest view for which the engine has had a quorum of votes to nullify.
+    nullified_view: AtomicU64,
     tasks: Watched<Tasks>,
 }
 
@@ -42,7 +53,12 @@ struct Tasks {
 
 impl Unsent {
     pub fn note_signature(&self, vote: VoteId) {
-        self.0.votes.with(|it| it.insert(vote));
+        self.0.votes.with(|it| _ = it.entry(vote).or_default());
+    }
+
+    /// False if it was handed over before and still waits. Simplex repeats its votes to nullify.
+    pub fn note_handover(&self, vote: VoteId) -> bool {
+        self.0.votes.with(|it| it.insert(vote, true)) != Some(true)
     }
 
     pub fn note_sending(&self, vote: VoteId) {
@@ -51,11 +67,11 @@ impl Unsent {
 
     /// Those that `matter`.
     pub fn votes(&self, matter: impl Fn(VoteId) -> bool) -> Vec<VoteId> {
-        self.0.votes.with(|it| it.iter().copied().filter(|vote| matter(*vote)).collect())
+        self.0.votes.with(|it| it.keys().copied().filter(|vote| matter(*vote)).collect())
     }
 
     pub async fn until_sent(&self, votes: &[VoteId]) {
-        self.0.votes.until(|it| !votes.iter().any(|vote| it.contains(vote))).await;
+        self.0.votes.until(|it| !votes.iter().any(|vote| it.contains_key(vote))).await;
     }
 
     /// Has [`Self::run`] carry `task` out.
@@ -68,7 +84,15 @@ impl Unsent {
         });
     }
 
-    pub async fn until_few_wait(&self) {
+    pub fn note_nullification(&self, view: u64) {
+        self.0.nullified_view.fetch_max(view, SeqCst);
+    }
+
+    /// The engine has written something of `view`. That may be a nullification which counts an unsent vote.
+    pub async fn until_engine_may_go_on(&self, view: u64) {
+        if view <= self.0.nullified_view.load(SeqCst) {
+            self.0.votes.until(|it| it.get(&(view, Kind::Nullify)) != Some(&true)).await;
+        }
         self.0.tasks.until(|it| it.waiting < MAX_WAITING).await;
     }
 

@@ -35,6 +35,8 @@ pub struct Files<S: Storage> {
     next: Option<Task<Writer<S::Blob>>>,
     removal: Option<Task<()>>,
     chores: Arc<Mutex<Chores>>,
+    /// How long the last append took.
+    flush_time: Duration,
 }
 
 /// How many of those two tasks run, and when one of them or a flush last ended.
@@ -71,13 +73,29 @@ impl<S: Storage + Clock + Spawner> Files<S> {
     /// Continues after the files with these `numbers`, in files that grow by about `file_bytes`.
     pub fn new(storage: S, folder: String, numbers: Vec<u64>, file_bytes: u64) -> Self {
         let chores = Arc::new(Mutex::new(Chores { running: 0, active_at: storage.current() }));
-        Self { storage, folder, file_bytes, numbers, open: None, next: None, removal: None, chores }
+        Self {
+            storage,
+            folder,
+            file_bytes,
+            numbers,
+            open: None,
+            next: None,
+            removal: None,
+            chores,
+            flush_time: Duration::ZERO,
+        }
     }
 
     /// Whether the next record must [begin](Self::begin) a file.
     pub fn is_spent(&self) -> bool {
         let is_ready = self.chores.lock().running == 0;
-        self.open.as_ref().is_none_or(|file| is_ready && file.is_spent(0, self.now()))
+        let overtime = if self.next.is_some() { Duration::ZERO } else { self.patience() };
+        self.open.as_ref().is_none_or(|file| is_ready && file.is_spent(0, self.now() - overtime))
+    }
+
+    /// On a slow disk, so much may pass between two flushes without a standstill.
+    fn patience(&self) -> Duration {
+        8 * self.flush_time.saturating_sub(AHEAD / 8).min(FILE_AGE)
     }
 
     pub fn now(&self) -> SystemTime {
@@ -94,9 +112,11 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         let Some(mut file) = self.open.take() else {
             anyhow::bail!("an earlier write to {} has failed", self.folder)
         };
+        let began = self.now();
         file.writer.append([record]).await?;
         file.records += 1;
         let now = self.now();
+        self.flush_time = now.duration_since(began).unwrap_or_default();
         self.chores.lock().active_at = now;
         if self.next.is_none() && file.is_spent(self.file_bytes / 8, now + AHEAD) {
             self.next = Some(self.make());
@@ -108,7 +128,8 @@ impl<S: Storage + Clock + Spawner> Files<S> {
     /// Flushes `record` to a new file, and then starts to remove all others.
     pub async fn begin(&mut self, record: &Bytes) -> anyhow::Result<()> {
         self.open = None;
-        let (is_fresh, mut ready) = (self.now() < self.chores.lock().active_at + 2 * AHEAD, None);
+        let (is_fresh, mut ready) =
+            (self.now() < self.chores.lock().active_at + 2 * AHEAD + self.patience(), None);
         if let Some(making) = self.next.take() {
             ready = Some(self.adopt(making).await?).filter(|_| is_fresh);
         }

@@ -9,8 +9,8 @@
 //!
 //! **Rule:** a vote is also with the site's witness before it is sent, even one of an earlier run.
 //!
-//! Simplex asks for a flush after each entry. That returns at once, unless the entry is a vote to nullify.
-//! The [outlet](super::Outlet) holds each other vote until it is [saved](VoteJournal::save), and one record
+//! Simplex asks for a flush after each entry, and that returns at once.
+//! The [outlet](super::Outlet) holds each vote until it is [saved](VoteJournal::save), and one record
 //! takes all that was written while the last was flushed. A certificate commits this replica to nothing,
 //! so it waits for the next vote's flush. That is not so for a handover's: a replica notes the new roster
 //! on disk, and must be able to prove it.
@@ -27,10 +27,7 @@ pub(super) mod tests;
 pub use files::FILE_BYTES;
 pub use section::{Section, Sections};
 
-use super::{
-    Alarm, Scheme,
-    unsent::{Kind, Unsent},
-};
+use super::{Alarm, Scheme, unsent::Unsent};
 use crate::Unfit;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::simplex::types::Artifact;
@@ -204,6 +201,8 @@ pub struct VoteJournal<S: Storage> {
 struct Flushes {
     /// Each section as it was when Simplex last asked for its flush. It may be writing to one meanwhile.
     whole: Contents,
+    /// Simplex has removed the earlier ones. Each stays until its votes have left.
+    pruned_below: u64,
     /// The views of those that wait for a flush.
     deferred: BTreeSet<u64>,
     begun: u64,
@@ -244,12 +243,9 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     }
 
     /// Simplex has ended a write to the section of `view`.
-    async fn end_write(&self, view: u64, alarm: &Alarm) {
+    async fn end_write(&self, view: u64) {
         self.defer(view);
-        if !self.unsent.votes(|(_, kind)| kind == Kind::Nullify).is_empty() {
-            self.save(alarm).await;
-        }
-        self.unsent.until_few_wait().await;
+        self.unsent.until_engine_may_go_on(view).await;
     }
 
     fn defer(&self, view: u64) {
@@ -263,7 +259,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Simplex removes its oldest views first, and the next record says how far it has got.
     fn remove(&self, view: u64) {
         self.contents.lock().remove(&view);
-        self.flushes.with(|it| it.whole.remove(&view));
+        self.flushes.with(|it| it.pruned_below = it.pruned_below.max(view + 1));
     }
 
     /// Returns when the votes that Simplex has written are on disk and with the witness.
@@ -282,7 +278,9 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             return Ok(end);
         }
         let (is_spent, began) = (files.is_spent(), files.now());
+        let oldest_unsent = self.unsent.votes(|_| true).first().map_or(u64::MAX, |vote| vote.0);
         let (record, last_view, number) = self.flushes.update(|it| {
+            it.whole = it.whole.split_off(&it.pruned_below.min(oldest_unsent));
             it.begun += 1;
             let deferred = std::mem::take(&mut it.deferred);
             let wanted = it.whole.iter().filter(|(view, _)| is_spent || deferred.contains(view));

@@ -68,9 +68,9 @@ impl<S: Storage + Clock + Spawner> Storage for Sections<S> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let (view, journal, alarm) = (view_of(name), self.journal.clone(), self.alarm.clone());
+        let (view, journal) = (view_of(name), self.journal.clone());
         let size = journal.contents.lock().get(&view).map_or(0, Vec::len);
-        let section = Section { journal, view, alarm, is_dirty: AtomicBool::new(false) };
+        let section = Section { journal, view, is_dirty: AtomicBool::new(false) };
         Ok((section, size as u64, *versions.end()))
     }
 
@@ -100,7 +100,6 @@ fn view_of(name: &[u8]) -> u64 {
 pub struct Section<S: Storage> {
     journal: Arc<VoteJournal<S>>,
     view: u64,
-    alarm: Alarm,
     is_dirty: AtomicBool,
 }
 
@@ -151,7 +150,7 @@ impl<S: Storage + Clock + Spawner> Blob for Section<S> {
 
     async fn sync(&self) -> Result<(), Error> {
         if self.is_dirty.swap(false, Relaxed) {
-            self.journal.end_write(self.view, &self.alarm).await;
+            self.journal.end_write(self.view).await;
         }
         Ok(())
     }

@@ -1,5 +1,8 @@
 use super::*;
-use crate::{mempool::Held, votes::Alarm};
+use crate::{
+    mempool::Held,
+    votes::{Alarm, unsent::Kind},
+};
 use commonware_consensus::{
     simplex::types::{Finalize, Proposal},
     types::{Epoch, Round, View},
@@ -199,7 +202,7 @@ fn the_next_file_is_made_ahead_and_is_not_used_after_a_standstill() {
 }
 
 #[test]
-fn a_vote_waits_after_its_flush_and_the_engine_only_for_one_to_nullify() {
+fn a_vote_waits_after_its_flush_and_the_engine_only_for_a_nullification_that_counts_it() {
     deterministic::Runner::default().start(|disk| async move {
         let witness = Arc::new(Listener { hangs: true, ..Listener::default() });
         let sections = start_beside(&disk, &witness).await;
@@ -209,13 +212,41 @@ fn a_vote_waits_after_its_flush_and_the_engine_only_for_one_to_nullify() {
             _ = vote(&sections, 2, WriteOptions::SYNC) => panic!("the vote was sent"),
             _ = disk.sleep(MAX_DEFERRAL) => {},
         }
+        // A nullification of the peers' votes is on its way to the engine, which gives the view up too.
+        sections.unsent().note_nullification(3);
         sections.unsent().note_signature((3, Kind::Nullify));
+        write(&sections, 3, WriteOptions::SYNC).await;
+        assert_eq!(
+            [(); 2].map(|()| sections.unsent().note_handover((3, Kind::Nullify))),
+            [true, false]
+        );
         select! {
             _ = write(&sections, 3, WriteOptions::SYNC) => panic!("the engine has gone on"),
             _ = disk.sleep(MAX_DEFERRAL) => {},
         }
-        assert_eq!(entries_after_crash(sections, &disk).await, [1, 1, 1]);
+        assert_eq!(entries_after_crash(sections, &disk).await, [1, 1]);
     });
+}
+
+/// A slow site's engine can finalize many views by votes that have yet to leave.
+#[test]
+fn a_view_that_simplex_has_pruned_stays_on_disk_until_its_votes_have_left() {
+    for has_left in [false, true] {
+        deterministic::Runner::default().start(|disk| async move {
+            let sections = start(&disk).await.unwrap();
+            sections.unsent().note_signature((1, Kind::Finalize));
+            write(&sections, 1, WriteOptions::SYNC).await;
+            sections.remove("", Some(&1_u64.to_be_bytes())).await.unwrap();
+            if has_left {
+                sections.unsent().note_sending((1, Kind::Finalize));
+            }
+            vote(&sections, 20, WriteOptions::SYNC).await;
+            assert_eq!(
+                entries_after_crash(sections, &disk).await.len(),
+                if has_left { 1 } else { 2 }
+            );
+        });
+    }
 }
 
 #[test]

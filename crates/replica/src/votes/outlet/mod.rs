@@ -10,8 +10,8 @@
 //! The engine may certify a block whose notarization still waits. Its vote to finalize then lies behind
 //! that in the journal, so a site that all others wait for can save both votes with one flush.
 //!
-//! For a vote to nullify the engine itself waits. Those are rare, and it must not enter the next term
-//! before the pacemaker is told.
+//! For a nullification that counts such a vote the engine itself waits, since it must not act in the next
+//! term before the pacemaker is told.
 
 use super::{
     Scheme,
@@ -92,9 +92,8 @@ impl<S: Storage + Clock + Spawner> Outlet<S> {
 
     fn send_vote(&self, vote: VoteId, send: impl FnOnce() + Send + 'static) {
         let (sections, unsent) = (self.sections.clone(), self.unsent.clone());
-        if vote.1 == Kind::Nullify {
-            send();
-            return unsent.note_sending(vote);
+        if !unsent.note_handover(vote) {
+            return;
         }
         self.unsent.start(async move {
             sections.save().await;
@@ -183,6 +182,7 @@ where
         let kind = match &activity {
             Activity::Notarize(vote) if Some(vote.signer()) == *me => Kind::Notarize,
             Activity::Finalize(vote) if Some(vote.signer()) == *me => Kind::Finalize,
+            Activity::Nullify(vote) if Some(vote.signer()) == *me => Kind::Nullify,
             Activity::Notarization(_) => Kind::Notarize,
             Activity::Finalization(_) => Kind::Finalize,
             _ => return self.inner.report(activity),

@@ -5,7 +5,7 @@ use crate::votes::{
 };
 use commonware_codec::Encode as _;
 use commonware_consensus::{
-    simplex::types::{Finalization, Finalize, Notarization, Notarize, Proposal},
+    simplex::types::{Finalization, Finalize, Notarization, Notarize, Nullify, Proposal},
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
@@ -137,6 +137,12 @@ fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
             "certificate",
         );
         reporter.report(Activity::Finalization(finalization));
+        let vote = Nullify::sign::<Digest>(own, block(3).round).unwrap();
+        engine.write(3).await;
+        (0..2).for_each(|_| {
+            engine.send(Channel::Votes, Vote::<_, Digest>::Nullify(vote.clone()).encode(), "vote")
+        });
+        reporter.report(Activity::Nullify(vote));
         assert_eq!(engine.seen().await, [""; 0]);
 
         // A peer's vote rests on neither, and nor does a certificate of another kind.
@@ -145,7 +151,7 @@ fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
         assert_eq!(engine.seen().await, ["report"; 2]);
 
         engine.outside.answers.set(true);
-        let all = "certificate certificate repair report report report vote vote";
+        let all = "certificate certificate repair report report report report vote vote vote";
         assert_eq!(engine.seen().await.join(" "), all);
     });
 }
