@@ -36,6 +36,22 @@ and each figure is the median and the p99 of one run of 600 updates, in ms.
 |---|---|---|---|--:|---|
 | Before | 125, 167 | 235, 313 | 342, 445 | 10.9 | 13,942, 16,774 in 0.2.0 |
 | Changes 1 and 2, with the call to certify held | 119, 182 | 192, 248 | 266, 345 | 7.4 | 1,603, 3,143 |
+| The same, with that call not held | 132, 189 | 191, 254 | 274, 351 | 7.1 | 1,406, 2,681 |
+
+Under a stable leader those cores were too few for small differences, so the next table is of the simulator, with one seed and 800 to 1,200 updates. Its delays are added to flushes of 0.2 to 4 ms, also at the witness.
+
+| A stable leader | No delay | 3 ms at all | 10 ms | 20 ms | For each ms |
+|---|---|---|---|---|--:|
+| Group commit | 69, 83 | 91, 109 | 150, 255 | 253, 457 | 9.2 |
+| And deadlines that allow for flushes | 69, 83 | 91, 108 | 142, 157 | 241, 282 | 8.6 |
+| And the witness beside the journal (below, not in the product) | 65, 79 | 81, 97 | 126, 147 | 201, 224 | 6.8 |
+
+The target of 5 ms for each millisecond is missed.
+
+With 200 ms at three sites the deadlines decide. Left to the back-off, they cost several honest leaders their terms, and the slowest update took 6,265 ms. So each site says in its heartbeats how long its flushes take,
+and a deadline allows for those of the quickest quorum. Two hostile sites cannot raise that. A flush that is still under way counts too, or the first slow one would cost a term before anybody had measured it.
+The slowest simulated update, with the onset, then took 1,236 ms for two choices of three sites, and 1,667 ms for two that include the leader. With all seven that slow it took 2,437 ms.
+On real processes it took 1,165 ms beside a quick leader, and 2,549 ms in a run with other slow sites.
 
 ## Why a vote takes two flushes in a row
 

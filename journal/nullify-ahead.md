@@ -34,4 +34,4 @@ The [rejoin](rejoin-in-terms.md) should need no change, as long as a site's stan
 
 ## The search
 
-One term, one hostile and three honest sites. With three views and one vote ahead it has 560,939 states, which the tests visit. It leaves out the blocks, the next term, and how many hops are saved.
+One term, one hostile and three honest sites. With three views and one vote ahead it has 560,939 states, which the tests visit. Four views have 17.7 million, and 15.0 million with two votes ahead. Seven sites have 1.1 million with two views. It leaves out the blocks, the next term, and how many hops are saved.
