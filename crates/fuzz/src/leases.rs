@@ -107,6 +107,9 @@ impl World {
     fn all_is_well(to: u8) -> Message {
         let most = u64::MAX;
         let grant = Grant {
+            early_floor: Default::default(),
+            released: 0,
+            executed: 0,
             to: [to; 16],
             asked_at_us: most,
             held_us: most,

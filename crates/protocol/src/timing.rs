@@ -24,6 +24,9 @@ pub const PAUSES_END_AFTER_RETURN: [Duration; 2] =
 /// the default table that covers a round trip of 390 ms.
 pub const MAX_STRETCH: Duration = Duration::from_millis(340);
 
+/// Tables whose one-way delays differ by less than this count as even.
+const MIN_UNEVENNESS: Duration = Duration::from_millis(5);
+
 /// Updates are passed on to peers in batches, this often.
 pub const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 /// A registrar's oldest updates are passed on again after this long.
@@ -190,6 +193,34 @@ impl Timing {
         2 * self.delay + self.renewal + self.slack
     }
 
+    /// Whether blocks are fenced before they are final. Between sites at even distances the fences
+    /// arrive with the signature shares anyway, and queries would wait longer for nothing.
+    pub fn fences_early(&self) -> bool {
+        self.delay >= self.delays.shortest_round_trip() / 2 + MIN_UNEVENNESS
+    }
+
+    /// Whether blocks may be released before they are final. A query for one of their names then
+    /// waits for ordering, and hostile leaders must not be able to make that outlast [`Self::query_wait`].
+    ///
+    /// Such a query may come one hop before the release. A second hostile leader's view takes four hops,
+    /// an honest one's three, and signing one. Each hop ends when a site has heard the one farthest from it.
+    pub fn releases_early(&self) -> bool {
+        const HOPS: u32 = 9;
+        let Some(sites) = self.delays.sites().filter(|_| self.fences_early()) else { return false };
+        let reach = |site| (1..=sites).map(|other| self.delays.one_way(other, site)).max();
+        let hop = (1..=sites).filter_map(reach).sum::<Duration>() / u32::from(sites);
+        HOPS * hop + 2 * self.renewal + self.pace + 2 * self.slack <= self.query_wait
+    }
+
+    /// Whether site `me` fences a block of `leader` as soon as it has accepted it. It does if a
+    /// `quorum` is nearer to that leader, since the block is then notarized without it.
+    pub fn fences_on_accepting(&self, me: Site, leader: Site, quorum: usize) -> bool {
+        let is_nearer =
+            |site: &Site| self.delays.one_way(leader, *site) < self.delays.one_way(leader, me);
+        let nearer = self.delays.sites().map_or(0, |sites| (1..=sites).filter(is_nearer).count());
+        self.fences_early() && nearer >= quorum
+    }
+
     /// How long a giver keeps to a pledge, if its sealed version has this table.
     ///
     /// Rule: that is less than it takes to count as stalled, or each pledge would cause the next.
@@ -286,6 +317,30 @@ pub fn as_ms(time: SystemTime) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_two_sites_farthest_from_the_leader_fence_on_accepting_and_none_among_equals() {
+        let remote = |delays| {
+            let timing = Timing::new(&Settings { delays, ..Settings::default() });
+            let sites = Vec::from_iter((1..=7).filter(|me| timing.fences_on_accepting(*me, 2, 5)));
+            (timing.fences_early(), sites)
+        };
+        let map = include_str!("../../../deploy/world.csv").parse().unwrap();
+        assert_eq!(remote(map), (true, vec![5, 6]));
+        assert_eq!(remote(Delays::from_fn(7, |_, _| 200)), (false, vec![]));
+    }
+
+    #[test]
+    fn blocks_are_released_early_only_where_no_attack_outlasts_a_querys_wait() {
+        let map = include_str!("../../../deploy/world.csv").parse().unwrap();
+        let nearly_even = Delays::from_fn(7, |from, to| if from + to == 3 { 100 } else { 328 });
+        let timings = [map, nearly_even]
+            .map(|delays| Timing::new(&Settings { delays, ..Settings::default() }));
+        assert_eq!(
+            timings.map(|it| [it.fences_early(), it.releases_early()]),
+            [[true, true], [true, false]]
+        );
+    }
 
     #[test]
     fn a_peers_wrong_clock_moves_the_age_of_its_block_by_one_delay_at_most() {

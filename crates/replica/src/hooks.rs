@@ -6,6 +6,7 @@ use septet_follower::{Honest, Hooks};
 use septet_ledger::Block;
 use septet_protocol::{
     Peer,
+    leases::Ballot,
     outage::{Answer, Question},
     wire::{BatchId, Lane},
 };
@@ -32,6 +33,11 @@ pub trait VoterHooks: Hooks {
 
     /// May change the block that the replica is about to propose.
     fn propose(&self, _block: &mut Block) {}
+
+    /// May change what ordering tells the leases, where blocks are fenced early.
+    fn ballot(&self, ballot: Ballot) -> Ballot {
+        ballot
+    }
 
     /// Learns what a batch signs, and with which share, before its first packet is sent.
     fn sign(&self, _batch: BatchId, _share: &Arc<Share>, _messages: &[Vec<u8>]) {}

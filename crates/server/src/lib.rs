@@ -83,7 +83,7 @@ pub use crate::verdict::{
     BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
     Verdict,
 };
-pub use crate::view::{Denials, Outage, Served, Unsealed, View};
+pub use crate::view::{Denials, Outage, Served, Undecided, Unsealed, View};
 pub use crate::vigil::Vigil;
 
 /// Bounds on what strangers can make the server hold.

@@ -5,8 +5,9 @@
 //!
 //! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
 //! 2. If the answer reads nothing that they change, it is given at once.
-//! 3. If it does, the query waits until they are exposed, and not for any fenced later. The serial
-//!    is such a fact too. Every denial shows it, and so does the answer to a query for the SOA.
+//! 3. If it does, the query waits until none of what it reads is fenced, or until all those versions
+//!    are exposed. A later view may show that [fewer](crate::Undecided) of them matter, but never more.
+//!    The serial is such a fact too. Every denial shows it, and so does the answer to a query for the SOA.
 //!
 //! Ordinary answers may come from a version that is not yet sealed. Proofs, ZONEVERSION and the
 //! seal itself wait for the seal.
@@ -71,10 +72,19 @@ pub struct Wait {
     min_height: u64,
     /// The height that it waits for, once a lease has covered it.
     need: Option<u64>,
+    /// It can go on sooner if this is no longer fenced.
+    held_by: Option<Hold>,
     /// Only a sealed version can answer it.
     needs_seal: bool,
     /// An outage covers it, but its answer is a denial that [waits](Denials::Wait).
     needs_soa: bool,
+}
+
+/// What an answer shows, and is fenced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Hold {
+    Fact(Fact),
+    Serial,
 }
 
 impl Wait {
@@ -85,6 +95,7 @@ impl Wait {
             spent: Duration::ZERO,
             min_height: 0,
             need: None,
+            held_by: None,
             needs_seal: false,
             needs_soa: false,
         }
@@ -147,9 +158,7 @@ impl View {
     /// was saved before the request arrived, or none if the request is to be refused.
     pub(crate) fn whole_zone(&self, wait: &mut Wait, now: Duration) -> Poll<Option<&Arc<Served>>> {
         wait.needs_seal = true;
-        if wait.arrived <= self.lease_until {
-            wait.need.get_or_insert(self.fenced);
-        }
+        wait.need = wait.need.into_iter().chain(self.needed_by(wait.arrived)).min();
         match self.exposed.as_ref().filter(|it| wait.need.is_some_and(|need| it.height() >= need)) {
             _ if self.cut_off => Poll::Ready(None),
             None if !self.gives_up(wait, now) => Poll::Pending,
@@ -160,11 +169,21 @@ impl View {
     /// False if [`View::respond`] would leave this wait as it is. It costs far less.
     #[inline]
     pub fn ends(&self, wait: &Wait, now: Duration) -> bool {
-        let moves_on = match wait.need {
-            None => wait.arrived <= self.lease_until,
-            Some(need) => self.source(wait).is_some_and(|(served, _)| served.height() >= need),
+        self.moves_on(wait) || self.gives_up(wait, now)
+    }
+
+    /// Rule: only a view whose lease covers the query can lower its need, or end a hold.
+    #[inline]
+    fn moves_on(&self, wait: &Wait) -> bool {
+        let needed = self.needed_by(wait.arrived).map(|it| it.max(wait.min_height));
+        let Some(need) = wait.need else { return needed.is_some() };
+        let Some((served, fences)) = self.source(wait) else { return false };
+        let is_free = || match &wait.held_by {
+            Some(Hold::Fact(fact)) => !fences.contains(fact),
+            Some(Hold::Serial) => !fences.contains_serial(),
+            None => false,
         };
-        moves_on || self.gives_up(wait, now)
+        served.height() >= need || needed.is_some_and(|needed| needed < need || is_free())
     }
 
     /// Whether a denial that has come this far would have to wait for the serial.
@@ -247,27 +266,28 @@ impl View {
         if wait.need.is_none() {
             wait.min_height = out.query.ask().map_or(0, |ask| ask.min_height);
             wait.needs_seal |= out.query.ask().is_some();
-            if wait.arrived > self.lease_until {
-                return None;
-            }
-            wait.need = Some(self.fenced.max(wait.min_height));
+        } else if !self.moves_on(wait) {
+            return None;
         }
-        let least_height = before.need.unwrap_or(wait.min_height);
-        let (served, fences) = self.source(wait).filter(|it| it.0.height() >= least_height)?;
-        let fences = (before.need.is_none() && served.height() < self.fenced).then_some(fences);
+        let needed = self.needed_by(wait.arrived).map(|it| it.max(wait.min_height));
+        let need = wait.need.into_iter().chain(needed).min()?;
+        (wait.need, wait.held_by) = (Some(need), None);
+        let (served, fences) = self.source(wait).filter(|it| it.0.height() >= wait.min_height)?;
+        let fences = (served.height() < need).then_some(fences);
         let answer = out.answer(served, fences, Mark::None);
-        let is_serial_fenced = fences.is_some_and(Fences::contains_serial);
-        let tells_version = match answer.shows {
-            Shows::Leaves => false,
-            Shows::Denial => is_serial_fenced,
-            Shows::Version if is_plain_soa(out.query) => is_serial_fenced,
+        let serial = fences.is_some_and(Fences::contains_serial).then_some(Hold::Serial);
+        let fact = answer.fenced.map(Hold::Fact);
+        wait.held_by = match answer.shows {
+            Shows::Leaves => fact,
+            Shows::Denial => serial.or(fact),
+            Shows::Version if is_plain_soa(out.query) => serial.or(fact),
             Shows::Version if !wait.needs_seal => {
                 *wait = Wait { needs_seal: true, ..before };
                 return self.fresh_from_sealed(out, wait);
             }
-            Shows::Version => true,
+            Shows::Version => return fences.is_none().then_some(answer.length),
         };
-        (fences.is_none() || !(answer.read_fenced || tells_version)).then_some(answer.length)
+        wait.held_by.is_none().then_some(answer.length)
     }
 
     #[cold]
@@ -291,7 +311,7 @@ impl View {
                 _ => (Mark::WithoutSerial(None), Shows::Denial),
             };
             let answer = out.answer(version, Some(doubts), mark);
-            if !answer.read_fenced && answer.shows <= may_show {
+            if answer.fenced.is_none() && answer.shows <= may_show {
                 return answer.length;
             }
         }
@@ -336,7 +356,8 @@ pub(crate) struct Out<'a> {
 /// A reply that has been written, and may yet be held back.
 struct Answer {
     length: usize,
-    read_fenced: bool,
+    /// One of the facts that it has read, if any is fenced.
+    fenced: Option<Fact>,
     shows: Shows,
 }
 
@@ -390,7 +411,7 @@ impl<'a> Out<'a> {
         if let Some(ask) = self.query.ask() {
             return self.evidence(from, ask.wants, fences, mark);
         }
-        let leaves = Watched { snapshot: &from.snapshot, fences, read_fenced: Cell::new(false) };
+        let leaves = Watched { snapshot: &from.snapshot, fences, fenced: Cell::new(None) };
         let mut reply = self.reply(mark);
         if mark == Mark::Unsent
             || (mark == Mark::None && fences.is_some_and(Fences::contains_serial))
@@ -398,8 +419,8 @@ impl<'a> Out<'a> {
             reply.skip_denial();
         }
         from.snapshot.answerer().answer(&leaves, &mut reply);
-        let (shows, read_fenced) = (reply.shows(), leaves.read_fenced.get());
-        Answer { length: reply.finish(), read_fenced, shows }
+        let (shows, fenced) = (reply.shows(), leaves.fenced.get());
+        Answer { length: reply.finish(), fenced, shows }
     }
 
     #[inline(never)]
@@ -414,7 +435,7 @@ impl<'a> Out<'a> {
         let reading = Reading::of(snapshot.answerer(), snapshot, self.query);
         let Some(reading) = reading.filter(|_| snapshot.seal().claim.whole) else {
             let length = self.fail(OptRcode::SERVFAIL, None);
-            return Answer { length, read_fenced: false, shows: Shows::Leaves };
+            return Answer { length, fenced: None, shows: Shows::Leaves };
         };
         let length = match encode(&reading, from, wants) {
             Some(evidence) => {
@@ -428,11 +449,11 @@ impl<'a> Out<'a> {
             }
         };
         // A client takes this as our word for the proofs of all later versions.
-        let read_fenced = fences.is_some_and(|set| {
+        let fenced = fences.and_then(|set| {
             let whole = reading.with_all_hosts(snapshot.answerer(), snapshot, self.query);
-            whole.as_ref().unwrap_or(&reading).facts().iter().any(|it| set.contains(it))
+            whole.as_ref().unwrap_or(&reading).facts().iter().copied().find(|it| set.contains(it))
         });
-        Answer { length, read_fenced, shows: reading.shows() }
+        Answer { length, fenced, shows: reading.shows() }
     }
 
     #[inline]
@@ -489,14 +510,14 @@ fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
 struct Watched<'a> {
     snapshot: &'a Snapshot,
     fences: Option<&'a Fences>,
-    read_fenced: Cell<bool>,
+    fenced: Cell<Option<Fact>>,
 }
 
 impl Watched<'_> {
     #[inline]
     fn note(&self, fact: Fact) {
         if self.fences.is_some_and(|fences| fences.contains(&fact)) {
-            self.read_fenced.set(true);
+            self.fenced.set(Some(fact));
         }
     }
 }

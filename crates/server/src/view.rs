@@ -44,6 +44,15 @@ pub struct Unsealed {
     pub fences: Fences,
 }
 
+/// The fences of blocks that are not known to be final.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Undecided {
+    /// The versions up to this height are final.
+    pub above: u64,
+    /// No later one had been published when this time came, so a query that had arrived by then waits for none.
+    pub spared_until: Duration,
+}
+
 /// What may be served, marked, although no lease vouches for it.
 #[derive(Clone)]
 pub struct Outage {
@@ -118,8 +127,10 @@ pub struct View {
     pub newest_seal_s: Option<u32>,
     /// The facts changed by the versions above `exposed`, up to `fenced`.
     pub fences: Fences,
-    /// The height of the newest fenced version.
+    /// The height of the newest fenced version. It falls if that one's block does not become final.
     pub fenced: u64,
+    /// Present while some of those versions are fenced early.
+    pub undecided: Option<Undecided>,
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
     /// If that is kept in the past because the machine may be paused: when its grants run out.
@@ -142,6 +153,18 @@ impl View {
     /// Whether it has a version, and a quorum's grants that have not run out.
     pub fn has_lease(&self, now: Duration) -> bool {
         self.exposed.is_some() && self.lease_until.max(self.granted_until) >= now
+    }
+
+    /// The height of the newest fenced version that is final.
+    pub fn decided(&self) -> u64 {
+        self.undecided.map_or(self.fenced, |it| it.above)
+    }
+
+    /// A height that covers all that was published anywhere before `arrived`, if the lease shows one.
+    #[inline]
+    pub fn needed_by(&self, arrived: Duration) -> Option<u64> {
+        let spared = self.undecided.filter(|it| arrived <= it.spared_until);
+        (arrived <= self.lease_until).then_some(spared.map_or(self.fenced, |it| it.above))
     }
 
     /// The newest exposed version whose serial names its zone.

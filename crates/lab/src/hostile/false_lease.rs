@@ -2,7 +2,7 @@
 //! everything, its grants have no floor and no end, and it says all that under two names.
 
 use super::*;
-use septet_protocol::leases::{Grant, Heights, Message};
+use septet_protocol::leases::{Ceiling, ConditionalRelease, EarlyReport, Grant, Heights, Message};
 
 pub struct FalseLease;
 
@@ -13,14 +13,20 @@ impl Behaviour for FalseLease {
         };
         let grant = grant.map(|grant| {
             scene.did("granted a lease without end");
-            Grant { asked_at_us: u64::MAX, length_us: u64::MAX, floor: Heights::both(0), ..grant }
+            let Grant { to, held_us, .. } = grant;
+            Grant { to, asked_at_us: u64::MAX, held_us, length_us: u64::MAX, ..Grant::default() }
         });
         let tags = grant.map_or_else(Vec::new, |grant| scene.tag_grant(letter.to, &grant));
         let as_run = |run| Message {
             run,
             fenced: Heights::MAX,
             released: Heights::MAX,
-            conditional: None,
+            early: EarlyReport { round: Ceiling::MAX.round, accepted: None },
+            conditional: Some(ConditionalRelease {
+                height: Heights::MAX,
+                round: Ceiling::MAX.round,
+                holders: Vec::new(),
+            }),
             disk_is_slow: false,
             votes_late: false,
             ask,

@@ -26,6 +26,7 @@ impl Behaviour for SlowFence {
             scene.did("kept a fence back");
         }
         let (fenced, released) = (admitted.fenced, message.released.lower(admitted.fenced));
-        vec![letter.saying(&Message { fenced, released, conditional: None, ..message })]
+        let early = Default::default();
+        vec![letter.saying(&Message { fenced, released, early, conditional: None, ..message })]
     }
 }

@@ -65,7 +65,7 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["seeds", "aim", "case", "hostile", "timed"])]
     plain: bool,
     /// How the sites rule out a pause [default: as the seed draws it, or with --measure shared]
-    #[arg(long, conflicts_with_all = ["aim", "case", "search", "plan"])]
+    #[arg(long, conflicts_with_all = ["aim", "case"])]
     clock: Option<Clock>,
     /// Give every site a mirror, and one a hostile mirror too. The seed's faults also strike those
     #[arg(long, conflicts_with_all = ["aim", "case"])]
@@ -160,7 +160,8 @@ pub fn run(options: Options) -> Result<bool> {
             last == 7 && searching.benched.len() <= 2,
             "it takes 7 sites, and benches 2 at most"
         );
-        let arena = Arena { seed, delays, trial, benched: searching.benched.clone(), bug: plant };
+        let arena =
+            Arena { seed, delays, trial, benched: searching.benched.clone(), bug: plant, clock };
         return search::run(&arena, &searching, log);
     }
     let mut figures = None;

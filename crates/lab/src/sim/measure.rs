@@ -231,6 +231,15 @@ pub struct Figures {
     /// The same for the denials of one name, which are asked for only with `denials` or a neighbour.
     #[serde(default)]
     pub denials_waited_permille: u64,
+    /// The median and the 99th percentile among the queries that waited for a name that is changing.
+    #[serde(default)]
+    pub name_wait_ms: [u64; 2],
+    /// The same for the denials of one name.
+    #[serde(default)]
+    pub denial_wait_ms: [u64; 2],
+    /// The same for the SOA.
+    #[serde(default)]
+    pub soa_wait_ms: [u64; 2],
     /// The lowest limit that one of those sites had on a query's wait.
     pub lowest_wait_limit_ms: Option<u64>,
     /// How many of the answers were marked, or SERVFAIL.
@@ -251,6 +260,8 @@ pub struct Meter {
     saved_ms: Vec<u64>,
     untouched: Waits,
     denials: Waits,
+    names: Waits,
+    soa: Waits,
     /// The sites whose answers count. There are none before the load.
     sound: Vec<Site>,
     /// When one of them last stored a new epoch.
@@ -259,17 +270,28 @@ pub struct Meter {
 
 #[derive(Default)]
 struct Waits {
-    queries: u64,
+    all_ms: Vec<u64>,
     waited: u64,
 }
 
 impl Waits {
     /// Returns how many have waited so far, in thousandths and rounded up.
     fn note(&mut self, wait_ms: u64) -> u64 {
-        self.queries += 1;
+        self.all_ms.push(wait_ms);
         self.waited += u64::from(wait_ms > 0);
-        (1000 * self.waited).div_ceil(self.queries)
+        (1000 * self.waited).div_ceil(self.all_ms.len() as u64)
     }
+
+    /// Of those that have waited at all.
+    fn percentiles(mut self) -> [u64; 2] {
+        self.all_ms.retain(|ms| *ms > 0);
+        median_and_p99(self.all_ms)
+    }
+}
+
+fn median_and_p99(mut all: Vec<u64>) -> [u64; 2] {
+    all.sort_unstable();
+    [50, 99].map(|percent| all.get(all.len() * percent / 100).copied().unwrap_or(0))
 }
 
 impl Meter {
@@ -290,6 +312,8 @@ impl Meter {
                 figures.untouched_waited_permille = self.untouched.note(ms);
             }
             Question::Absent => figures.denials_waited_permille = self.denials.note(ms),
+            Question::Count(_) | Question::Name(..) => _ = self.names.note(ms),
+            Question::Serial => _ = self.soa.note(ms),
             _ => {}
         }
     }
@@ -324,10 +348,18 @@ impl Meter {
         *slowest_ms = (wait.as_millis() as u64).max(*slowest_ms);
     }
 
-    pub fn figures(mut self) -> Figures {
-        self.saved_ms.sort_unstable();
-        let percentile = |p| self.saved_ms.get(self.saved_ms.len() * p / 100).map_or(0, |ms| *ms);
-        Figures { saved_p50_ms: percentile(50), saved_p99_ms: percentile(99), ..self.figures }
+    pub fn figures(self) -> Figures {
+        let [saved_p50_ms, saved_p99_ms] = median_and_p99(self.saved_ms);
+        let [name_wait_ms, denial_wait_ms, soa_wait_ms] =
+            [self.names, self.denials, self.soa].map(Waits::percentiles);
+        Figures {
+            saved_p50_ms,
+            saved_p99_ms,
+            name_wait_ms,
+            denial_wait_ms,
+            soa_wait_ms,
+            ..self.figures
+        }
     }
 }
 

@@ -11,8 +11,9 @@ use crate::hostile::FORGED_LABEL;
 use bytes::Bytes;
 use clap::ValueEnum;
 use septet_ledger::{Block, Site};
+use septet_protocol::leases::Ballot;
 use septet_replica::Inside;
-use septet_server::{Denials, Outage, Served, Unsealed, View};
+use septet_server::{Denials, Outage, Served, Undecided, Unsealed, View};
 use septet_warden::machine::{Event, Exit, Report};
 use septet_zone::{SignedSerial, Snapshot};
 use std::{
@@ -33,6 +34,14 @@ pub enum Bug {
     SmallQuorum,
     /// No query waits for a version that is on its way
     NoFence,
+    /// No query waits for a block that is reported as fenced, until it has been executed
+    NoEarlyFence,
+    /// Every query is spared the early fences, whatever the grants say
+    AllSpared,
+    /// A block that a site has only accepted counts as notarized
+    AcceptedIsNotarized,
+    /// A view that one site has given up counts as nullified
+    GivenUpIsNullified,
     /// No denial waits for a new serial
     UnfencedSerial,
     /// A leaf is served as `bad-chunks` sent it, with its last bit flipped
@@ -150,9 +159,30 @@ impl Bug {
         }
     }
 
-    /// The view of a replica that has this bug. It keeps `first_soa` from one view to the next.
-    pub(super) fn spoil(self, view: View, first_soa: &mut Option<SignedSerial>) -> View {
+    /// What ordering tells the leases of a replica with this bug.
+    pub(super) fn misreport(self, ballot: Ballot) -> Ballot {
+        match (self, ballot) {
+            (Self::AcceptedIsNotarized, Ballot::Accepted(round, it)) => {
+                Ballot::Certified(round, it)
+            }
+            (Self::GivenUpIsNullified, Ballot::Failed { round, .. }) => Ballot::Nullified(round),
+            _ => ballot,
+        }
+    }
+
+    /// The view of a replica that has this bug, and has `executed` that height. It keeps `first_soa` from one view to the next.
+    pub(super) fn spoil(
+        self,
+        view: View,
+        executed: u64,
+        first_soa: &mut Option<SignedSerial>,
+    ) -> View {
         match (self, &view.exposed) {
+            (Self::NoEarlyFence, _) => View { fenced: view.fenced.min(executed), ..view },
+            (Self::AllSpared, _) => {
+                let spare = |it| Undecided { spared_until: std::time::Duration::MAX, ..it };
+                View { undecided: view.undecided.map(spare), ..view }
+            }
             (Self::NoFence, Some(exposed)) => View {
                 fenced: exposed.height(),
                 fences: Default::default(),

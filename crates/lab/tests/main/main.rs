@@ -4,6 +4,7 @@ mod aimed;
 mod bench;
 mod checker;
 mod delay;
+mod early_fences;
 mod faults;
 mod guard;
 mod harness;

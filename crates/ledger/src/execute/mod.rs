@@ -190,6 +190,11 @@ impl Rehearsal {
         self.executed.as_ref().map(|next| (next.zone.touched(), next.claim.revision()))
     }
 
+    /// Where the ledger's serial would stand.
+    pub fn serial(&self) -> u32 {
+        self.ledger.serial()
+    }
+
     /// Whether it was made of this block.
     pub fn is_of(&self, finalized: &Finalized) -> bool {
         self.ledger.progress.digest == finalized.digest
@@ -223,6 +228,11 @@ impl Ledger {
     /// Who is in force, and how the key is shared.
     pub fn affairs(&self) -> &Affairs {
         &self.affairs
+    }
+
+    /// That of the zone's SOA.
+    pub fn serial(&self) -> u32 {
+        self.zone.serial()
     }
 
     /// What is left of each quota.

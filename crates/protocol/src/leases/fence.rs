@@ -45,6 +45,14 @@ impl Fence {
         }
     }
 
+    /// Whether it leaves all that leases go by as it is `before`, and defers no fence.
+    pub(super) fn only_changes_records(&self, before: &Self) -> bool {
+        let Self { roster, is_contended, moving, voting_keys, delays, height: _, is_next: _ } =
+            self;
+        let terms = (&before.roster, &before.moving, &before.voting_keys, &before.delays);
+        (roster, moving, voting_keys, delays) == terms && !is_contended
+    }
+
     /// For a version that this replica has not executed itself.
     pub fn fetched(state: &State) -> Self {
         Self {

@@ -4,7 +4,8 @@
 //! for how long the grantor held the ask, as a reply in NTP does. So one message in each direction
 //! renews both leases, and neither end needs to know the other's clock or the delay between them.
 
-use super::{Grant, Heights, Message, Run};
+use super::{Early, EarlyReport, Grant, Heights, Message, Reach, Run};
+use crate::wire::Round;
 use std::{collections::BTreeMap, time::Duration};
 
 /// The allowance for clocks that run up to 1% fast or slow.
@@ -34,27 +35,38 @@ struct Ask {
     came_at: Duration,
     /// The most that its run has said it has fenced.
     fenced: Heights,
+    round: Round,
 }
 
 struct Promise {
     run: Run,
     /// The holder cannot use the grant without having fenced this.
     fenced: Heights,
+    /// Nor without this.
+    round: Round,
+    early_floor: Reach,
     until: Duration,
 }
 
 impl Given {
     /// Rule: messages of two runs may cross, so what one has fenced never counts for the other.
     pub fn hear(&mut self, message: &Message, now: Duration) {
-        let Message { run, fenced, .. } = *message;
+        let Message { run, fenced, early: EarlyReport { round, .. }, .. } = *message;
         if let Some(at_us) = message.ask {
-            self.ask = Some(Ask { run, at_us, came_at: now, fenced });
+            self.ask = Some(Ask { run, at_us, came_at: now, fenced, round });
         }
-        let of_ask = self.ask.iter_mut().map(|ask| (ask.run, &mut ask.fenced));
-        let of_promises = self.promises.iter_mut().map(|it| (it.run, &mut it.fenced));
-        for (_, known) in of_ask.chain(of_promises).filter(|(of, _)| *of == run) {
-            *known = fenced.higher(*known);
+        let of_ask = self.ask.iter_mut().map(|it| (it.run, &mut it.fenced, &mut it.round));
+        let of_promises =
+            self.promises.iter_mut().map(|it| (it.run, &mut it.fenced, &mut it.round));
+        for (_, heights, known) in of_ask.chain(of_promises).filter(|it| it.0 == run) {
+            (*heights, *known) = (fenced.higher(*heights), round.max(*known));
         }
+    }
+
+    /// That of the asking run's grants, if it has any that this replica still keeps to.
+    fn early_floor(&self) -> Option<Reach> {
+        let run = self.ask.as_ref()?.run;
+        self.promises.iter().filter(|it| it.run == run).map(|it| it.early_floor).min()
     }
 
     /// Whether the peer has asked within the last `lease`.
@@ -63,16 +75,26 @@ impl Given {
     }
 
     /// Answers the latest ask.
-    pub fn grant(&mut self, floor: Heights, length: Duration, now: Duration) -> Option<Grant> {
-        let ask = self.ask.as_ref()?;
+    pub fn grant(
+        &mut self,
+        floor: Heights,
+        early: &Early,
+        length: Duration,
+        now: Duration,
+    ) -> Option<Grant> {
+        let (ask, early_floor) = (self.ask.as_ref()?, early.floor(self.early_floor()));
         let until = now + with_drift(length);
-        self.promises.push(Promise { run: ask.run, fenced: floor.higher(ask.fenced), until });
+        let (fenced, round) = (floor.higher(ask.fenced), early_floor.round.max(ask.round));
+        self.promises.push(Promise { run: ask.run, fenced, round, early_floor, until });
         Some(Grant {
             to: ask.run,
             asked_at_us: ask.at_us,
             held_us: now.saturating_sub(ask.came_at).as_micros() as u64,
             length_us: length.as_micros() as u64,
             floor,
+            early_floor,
+            released: early.released().height,
+            executed: early.executed(),
         })
     }
 
@@ -85,9 +107,10 @@ impl Given {
         self.promises.iter().map(|promise| promise.fenced).reduce(Heights::lower)
     }
 
-    /// The peer's runs that keep `height` from being released.
-    pub fn runs_below(&self, height: Heights) -> impl Iterator<Item = Run> {
-        self.promises.iter().filter(move |it| !it.fenced.reaches(height)).map(|it| it.run)
+    /// The peer's runs that keep `height` or `round` from being released.
+    pub fn runs_below(&self, height: Heights, round: Round) -> impl Iterator<Item = Run> {
+        let is_below = move |it: &&Promise| !it.fenced.reaches(height) || it.round < round;
+        self.promises.iter().filter(is_below).map(|it| it.run)
     }
 
     /// When [`Self::limit`] next rises by itself, if it is below `height`.
@@ -106,8 +129,36 @@ impl Given {
 pub struct Received {
     term: Term,
     /// By floor: what `term` becomes once this replica has fenced that.
-    unreached: BTreeMap<Heights, Term>,
+    unreached: BTreeMap<(Heights, Reach), Term>,
     latest: Option<Latest>,
+    /// Until when the grantor had released nothing that this replica does not know to be final.
+    pub not_released: Assurance,
+    /// The same for what it had executed.
+    pub not_executed: Assurance,
+}
+
+/// A grantor's word that it had gone no further than this replica's fences when it was asked.
+#[derive(Default)]
+pub struct Assurance {
+    /// When the latest such grant was asked for.
+    pub until: Duration,
+    /// By height: what `until` becomes once this replica has fenced that.
+    unreached: BTreeMap<u64, Duration>,
+}
+
+impl Assurance {
+    fn add(&mut self, height: u64, asked_at: Duration) {
+        if self.unreached.len() >= MAX_UNREACHED {
+            self.unreached.pop_last();
+        }
+        let until = self.unreached.entry(height).or_default();
+        *until = asked_at.max(*until);
+    }
+
+    fn reach(&mut self, fenced: u64) {
+        let reached = self.unreached.extract_if(..=fenced, |_, _| true);
+        self.until = reached.map(|(_, asked_at)| asked_at).fold(self.until, Ord::max);
+    }
 }
 
 /// Which queries are covered, as far as one peer goes.
@@ -144,20 +195,26 @@ impl Received {
         let given_at = asked_at + held * (100 - DRIFT_PERCENT) / 100;
         let (floor, round_trip) = (grant.floor, now.saturating_sub(asked_at + held));
         self.latest = Some(Latest { came_at: now, floor, round_trip });
+        self.not_released.add(grant.released.max(floor.records), asked_at.min(now));
+        self.not_executed.add(grant.executed.max(floor.records), asked_at.min(now));
         // The lowest floors stay. A replica that trails would otherwise never reach any.
         if self.unreached.len() >= MAX_UNREACHED {
             self.unreached.pop_last();
         }
         let until = (given_at + length).min(now.min(asked_at + MAX_HELD) + longest);
-        let term = self.unreached.entry(floor).or_default();
+        let term = self.unreached.entry((floor, grant.early_floor)).or_default();
         let asked_at = asked_at.min(now);
         *term = term.later(Term { asked_at, until, since: asked_at });
     }
 
-    /// Rule: a grant counts only once the holder has fenced its floor.
-    pub fn reach(&mut self, fenced: Heights) {
-        let reached = self.unreached.extract_if(.., |floor, _| fenced.reaches(*floor));
+    /// Rule: a grant counts only once the holder has fenced both its floors.
+    pub fn reach(&mut self, fenced: Heights, round: Round) {
+        let reached = self.unreached.extract_if(.., |(floor, early), _| {
+            fenced.reaches(*floor) && (round >= early.round || fenced.nsec3 >= early.height)
+        });
         self.term = reached.map(|(_, term)| term).fold(self.term, Term::later);
+        self.not_released.reach(fenced.records);
+        self.not_executed.reach(fenced.nsec3);
     }
 
     pub fn term(&self) -> Term {

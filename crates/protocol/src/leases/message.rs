@@ -1,7 +1,7 @@
 //! What replicas say to each other about leases.
 
-use super::Heights;
-use crate::{Identity, Tag};
+use super::{EarlyReport, Heights, Reach};
+use crate::{Identity, Tag, wire::Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Names one run of a replica. Fences and grants do not outlive it.
@@ -16,6 +16,8 @@ pub struct Message {
     pub fenced: Heights,
     /// Nor does any holder of its grants.
     pub released: Heights,
+    /// What more the sender has fenced, of the blocks that it does not know to be final.
+    pub early: EarlyReport,
     /// What more it releases, if the recipient hears from the holders before the sender does.
     pub conditional: Option<ConditionalRelease>,
     /// Asks for grants. This is the time of sending in microseconds, on the sender's clock.
@@ -37,12 +39,14 @@ impl Message {
     pub const MAX_TAGS: usize = 16;
 }
 
-/// Releases each version up to `height` that all of `holders` have fenced.
+/// Releases each version up to `height` or `round` that all of `holders` have fenced.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ConditionalRelease {
     /// The sender has fenced it.
     pub height: Heights,
-    /// All runs that may be using one of the sender's grants without having fenced that.
+    /// The sender has fenced it too, and has voted to finalize its block or a later one.
+    pub round: Round,
+    /// All runs that may use one of the sender's grants without having fenced both.
     pub holders: Vec<(Identity, Run)>,
 }
 
@@ -64,4 +68,10 @@ pub struct Grant {
     pub length_us: u64,
     /// What the holder must have fenced before it may use the grant.
     pub floor: Heights,
+    /// The same for the grantor's early releases that did not name the holder.
+    pub early_floor: Reach,
+    /// The grantor has released no version above both this and `floor`.
+    pub released: u64,
+    /// The same for what it has executed, and so may have helped to sign.
+    pub executed: u64,
 }

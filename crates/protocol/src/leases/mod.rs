@@ -24,34 +24,45 @@
 //! All of this holds for each of two [`Heights`]. The second lets a holder [defer](deferred) its
 //! fence for NSEC3 records, except where the table relies on a fence: at a handover and a restart.
 //!
+//! It also holds for the rounds of ordering, by which a block is fenced and released [early].
+//!
 //! The *handover* is the version whose roster first names the successor. Heights are those of
 //! finalized versions. Times are on this replica's own monotonic clock.
 
 mod deferred;
+mod early;
 mod fence;
 mod grants;
 mod heights;
 mod lateness;
 mod message;
 mod partition;
+mod probation;
 mod urgent;
 
+pub use early::{Ballot, EarlyReport, Prospect, Reach, Tip};
 pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
 pub use message::{ConditionalRelease, Grant, Message, Run};
 pub use urgent::URGENT_ASK_PERIOD;
 
-use crate::{Identity, Peer, Timing, timing::MAX_STRETCH};
+use crate::{Identity, Peer, Timing, timing::MAX_STRETCH, wire::Round};
 use deferred::Deferred;
+use early::{Acceptances, Early};
 pub(crate) use grants::with_drift;
-use grants::{Given, Received, Term};
+use grants::{Given, Received};
 use lateness::{Lateness, QuorumFences};
 use partition::PartitionDetector;
+use probation::Probation;
 use septet_ledger::Site;
+use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
+
+/// News that no version waits for goes with the next block's, if that comes within this time.
+const MAX_NEWS_DELAY: Duration = Duration::from_millis(15);
 
 /// One replica's side of the protocol: it is both holder and grantor.
 pub struct Leases {
@@ -64,15 +75,22 @@ pub struct Leases {
     /// The newest.
     fence: Fence,
     deferred: Deferred,
+    early: Early,
+    haste: Haste,
+    probation: Probation,
     /// For each incarnation: the newest fenced version that falls within its time in force.
     in_force_until: BTreeMap<Identity, u64>,
     released: Heights,
     /// See [`Self::limit_releases`].
-    ceiling: u64,
+    ceiling: Ceiling,
     /// Released by a quorum.
     agreed: Heights,
     /// What peers were last told: fenced and released.
     told: (Heights, Heights),
+    /// The same by rounds.
+    told_early: (EarlyReport, Round),
+    /// When they are to be told what has changed since, which no version waits for.
+    tell_at: Option<Duration>,
     /// Grants that earlier runs of this incarnation gave end by then.
     own_forgotten_until: Option<Duration>,
     /// The first version that names it, of those that this run has fenced.
@@ -91,11 +109,39 @@ pub struct Leases {
     outbox: Vec<(Option<Identity>, Message)>,
 }
 
+/// How much a replica does for a block before it is final. None of these bears on what is safe.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Haste {
+    /// Nothing.
+    None,
+    /// It fences the block. No query waits for ordering because of that.
+    Fence,
+    /// It releases the block too.
+    Release,
+}
+
+/// How far a replica releases, or may release.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Ceiling {
+    /// For finalized versions.
+    pub height: u64,
+    /// For early releases.
+    pub round: Round,
+}
+
+impl Ceiling {
+    /// No limit.
+    pub const MAX: Self = Self { height: u64::MAX, round: (u64::MAX, u64::MAX) };
+}
+
 #[derive(Default)]
 struct PeerState {
     site: Site,
     /// The run that was last heard, and what it said it had fenced.
     report: (Run, Heights),
+    /// The round that it said it had fenced.
+    round: Round,
+    acceptances: Acceptances,
     released: Heights,
     conditional: Option<ConditionalRelease>,
     heard_at: Duration,
@@ -122,10 +168,15 @@ impl Leases {
             named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
             fence: on_disk,
             deferred: Deferred::default(),
+            early: Early::default(),
+            haste: Haste::Release,
+            probation: Probation::default(),
             released: Heights::default(),
-            ceiling: u64::MAX,
+            ceiling: Ceiling::MAX,
             agreed: Heights::default(),
             told: Default::default(),
+            told_early: Default::default(),
+            tell_at: None,
             own_forgotten_until: None,
             forgotten_until: None,
             is_granting: false,
@@ -226,8 +277,65 @@ impl Leases {
     }
 
     /// It releases nothing above `ceiling`, which its [pledges](crate::outage::Pledges) allow.
-    pub fn limit_releases(&mut self, ceiling: u64) {
+    pub fn limit_releases(&mut self, ceiling: Ceiling) {
         self.ceiling = ceiling;
+    }
+
+    /// What it would release, as far as its own fences and votes go. Raises the early fences that are due.
+    pub fn propose_releases(&mut self) -> Ceiling {
+        let may_raise = self.haste != Haste::None && !self.has_relinquished;
+        self.early.raise(may_raise.then_some(&self.fence), self.fenced().nsec3);
+        let round = (self.haste == Haste::Release).then(|| self.early.releasable());
+        Ceiling { height: self.fence.height, round: round.unwrap_or_default() }
+    }
+
+    /// For the blocks to come.
+    pub fn set_haste(&mut self, haste: Haste) {
+        self.haste = haste;
+    }
+
+    /// A block has been executed on a copy of the ledger.
+    pub fn on_rehearsed(&mut self, prospect: Prospect) {
+        self.early.add(prospect);
+    }
+
+    /// Ordering has come a step further in one round.
+    pub fn on_ballot(&mut self, ballot: Ballot, now: Duration) {
+        if let Ballot::Failed { round, leader, next } = ballot {
+            let until = now + self.timing.query_wait;
+            next.into_iter().chain([leader]).for_each(|it| self.probation.begin(it, round, until));
+        }
+        self.early.note(ballot);
+    }
+
+    /// A final block has been executed, or a version fetched. Its [fence](Self::fence) may come later.
+    pub fn on_executed(&mut self, tip: Tip) {
+        self.probation.on_final(tip.round.unwrap_or_default());
+        self.early.advance(tip);
+    }
+
+    /// The blocks that queries must see fenced beside [`Self::fenced`], each with the height to wait for.
+    pub fn early_fences(&self) -> &BTreeMap<Hash, u64> {
+        self.early.fences()
+    }
+
+    /// The blocks that are among those, or may yet be.
+    pub fn early_candidates(&self) -> BTreeSet<Hash> {
+        self.early.candidates()
+    }
+
+    /// No version above the newest [fence](Self::fence) had been published by then, so no early fence
+    /// holds up a query that had arrived, once a lease covers it.
+    ///
+    /// Rule: a quorum has said so after that time, each of its own releases.
+    pub fn spared_until(&self) -> Duration {
+        self.said_by(self.quorum, |it| it.not_released.until).max(self.unanimous_until())
+    }
+
+    /// Rule: a version is signed only after an honest site has executed it. So if *all* sites have said
+    /// after a query's arrival that they have executed no more than is fenced here, it needs no lease.
+    fn unanimous_until(&self) -> Duration {
+        self.said_by(self.fence.roster.len().max(self.quorum), |it| it.not_executed.until)
     }
 
     /// Routes are so much longer than the table says, so leases must be too. A grantor keeps each
@@ -285,12 +393,12 @@ impl Leases {
         let fenced = peer.given.limit().into_iter().fold(peer.report.1, Heights::lower);
         let allowance = self.timing.fence_allowance(self.me.site, peer.site) + self.stretch;
         peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
-        let length =
-            if peer.lateness.is_excessive() { Duration::ZERO } else { lease + self.stretch };
+        let is_trusted = !(peer.lateness.is_excessive() || self.probation.has(peer.site, now));
+        let length = if is_trusted { lease + self.stretch } else { Duration::ZERO };
         // A near holder's lease is short, and would end before far sites' signature shares came.
         let patience = self.timing.longest_lease().saturating_sub(lease);
         let nsec3 = self.deferred.due(self.fence.height, patience, now);
-        peer.given.grant(Heights { records: self.fence.height, nsec3 }, length, now)
+        peer.given.grant(Heights { records: self.fence.height, nsec3 }, &self.early, length, now)
     }
 
     /// Takes a peer's message.
@@ -304,7 +412,8 @@ impl Leases {
         let peer = self.peers.entry(from.identity).or_default();
         (peer.site, peer.heard_at) = (from.site, now);
         peer.released = peer.released.higher(message.released);
-        peer.report = (message.run, message.fenced);
+        (peer.report, peer.round) = ((message.run, message.fenced), message.early.round);
+        peer.acceptances.note(message.run, message.early);
         (peer.disk_is_slow, peer.votes_late) = (message.disk_is_slow, message.votes_late);
         peer.given.hear(&message, now);
         if message.conditional.is_some() {
@@ -331,6 +440,14 @@ impl Leases {
             peer.given.expire(now);
             now < peer.heard_at + self.timing.silence || peer.given.limit().is_some()
         });
+        if self.haste == Haste::Release && self.is_in_force() && self.may_release(now) {
+            self.early.release(self.ceiling.round);
+        }
+        // Its own early release counts as a peer's does.
+        if self.releasable_round() != Round::default() {
+            let conditional = self.conditional_release(now);
+            self.receive(self.me, Message { conditional, ..self.status() }, now);
+        }
         self.apply_conditional_releases();
         self.count_releases();
         // Rule: release a version when every holder has fenced it, or its grant has run out.
@@ -345,22 +462,41 @@ impl Leases {
         let longest_allowance = self.timing.longest_lease() + self.stretch;
         self.quorum_fences.note(fenced.lower(self.fenced()), longest_allowance, now);
         self.partition.observe(self.lease_until, now);
-        let status = self.status();
-        if self.told != (status.fenced, status.released) {
-            self.told = (status.fenced, status.released);
+        self.tell_news(now);
+    }
+
+    /// Between early fences that is one message for each block, and two from a remote site.
+    fn tell_news(&mut self, now: Duration) {
+        let (status, released) = (self.status(), self.early.released().round);
+        let news = ((status.fenced, status.released), (status.early, released));
+        if (self.told, self.told_early) == news {
+            return self.tell_at = None;
+        }
+        let (report, told_report) = (status.early, self.told_early.0);
+        // Its vote is about to follow, or it has reported the block on accepting it.
+        let is_round_covered = self.haste == Haste::Release
+            || report.round <= told_report.accepted.map_or(told_report.round, |it| it.0);
+        let may_wait = !self.early.fences().is_empty()
+            && is_round_covered
+            && (report.accepted <= told_report.accepted && released == self.told_early.1)
+            && (self.told == news.0 || self.agreed.reaches(status.fenced));
+        if !may_wait || *self.tell_at.get_or_insert(now + MAX_NEWS_DELAY) <= now {
+            ((self.told, self.told_early), self.tell_at) = (news, None);
             let conditional = self.conditional_release(now);
             self.outbox.push((None, Message { conditional, ..status }));
         }
     }
 
     fn use_grants(&mut self) {
-        let fenced = self.fenced();
-        self.peers.values_mut().for_each(|peer| peer.received.reach(fenced));
-        self.lease_until = self.granted_by_quorum(|term| term.until);
+        let (fenced, round) = (self.fenced(), self.early.report().round);
+        self.peers.values_mut().for_each(|peer| peer.received.reach(fenced, round));
+        self.lease_until =
+            self.said_by(self.quorum, |it| it.term().until).max(self.unanimous_until());
     }
 
-    fn granted_by_quorum(&self, time: fn(Term) -> Duration) -> Duration {
-        kth_greatest(self.grantors_by(time).map(|it| time(it.term())), self.quorum)
+    /// The latest `time` that so many sites' grants have.
+    fn said_by(&self, sites: usize, time: fn(&Received) -> Duration) -> Duration {
+        kth_greatest(self.grantors_by(time).map(time), sites)
     }
 
     /// Later grants need the deferred fences, and without a lease all queries would wait.
@@ -368,31 +504,44 @@ impl Leases {
         (!self.deferred.is_empty()).then(|| self.lease_until.saturating_sub(self.timing.slack / 2))
     }
 
-    /// Grants that are given from now on have a floor of at least this release's height.
+    /// Grants that are given from now on have a floor of at least this release's height. They have
+    /// one of its round too, unless their holder is named here or has fenced that.
     fn conditional_release(&self, now: Duration) -> Option<ConditionalRelease> {
-        let height = self.releasable();
+        let (height, round) = (self.releasable(), self.releasable_round());
         let of_peer = |(identity, peer): (&Identity, &PeerState)| {
-            peer.given.runs_below(height).map(|run| (*identity, run)).collect::<BTreeSet<_>>()
+            let runs = peer.given.runs_below(height, round);
+            runs.map(|run| (*identity, run)).collect::<BTreeSet<_>>()
         };
         let holders: Vec<_> = self.peers.iter().flat_map(of_peer).collect();
-        let is_of_use = (1..=ConditionalRelease::MAX_HOLDERS).contains(&holders.len());
-        (is_of_use && self.may_release(now)).then_some(ConditionalRelease { height, holders })
+        let is_of_use = holders.len() <= ConditionalRelease::MAX_HOLDERS
+            && (!holders.is_empty() || round != Round::default());
+        (is_of_use && self.may_release(now)).then_some(ConditionalRelease {
+            height,
+            round,
+            holders,
+        })
     }
 
     /// Rule: only the very run that holds a grant can say that it has fenced a version.
     fn apply_conditional_releases(&mut self) {
+        let with_round =
+            |height: Heights, round| height.higher(Heights::both(self.early.height_of(round)));
         let fenced_by = |(identity, run): &(Identity, Run)| {
-            let report = self.peers.get(identity).map(|holder| holder.report);
-            report.filter(|(of, _)| of == run).map_or_else(Heights::default, |(_, fenced)| fenced)
+            let holder = self.peers.get(identity).filter(|holder| holder.report.0 == *run);
+            holder.map_or_else(Heights::default, |it| {
+                with_round(it.report.1, it.round.max(self.early.proven(run, &it.acceptances)))
+            })
         };
         let met = |it: &ConditionalRelease| {
-            it.holders.iter().map(fenced_by).fold(it.height, Heights::lower)
+            it.holders.iter().map(fenced_by).fold(with_round(it.height, it.round), Heights::lower)
         };
         let heights: Vec<_> =
             self.peers.values().map(|it| it.conditional.as_ref().map(met)).collect();
         for (peer, height) in self.peers.values_mut().zip(heights) {
             peer.released = peer.released.higher(height.unwrap_or_default());
-            peer.conditional.take_if(|conditional| peer.released.reaches(conditional.height));
+            // What a round stands for grows with the log.
+            peer.conditional
+                .take_if(|it| it.round == Round::default() && peer.released.reaches(it.height));
         }
     }
 
@@ -405,7 +554,13 @@ impl Leases {
 
     fn releasable(&self) -> Heights {
         let in_force_until = self.in_force_until.get(&self.me.identity).copied().unwrap_or(0);
-        self.fenced().lower(Heights::both(in_force_until.min(self.ceiling)))
+        self.fenced().lower(Heights::both(in_force_until.min(self.ceiling.height)))
+    }
+
+    /// None once it has nothing ahead of the executed log to release.
+    fn releasable_round(&self) -> Round {
+        let Reach { round, height } = self.early.released();
+        if self.agreed.reaches(Heights::both(height)) { Round::default() } else { round }
     }
 
     /// Rule: a quorum counts sites, never incarnations.
@@ -422,18 +577,18 @@ impl Leases {
 
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
     /// incarnation of each site. Of a moving site's two machines, the one that grants less counts.
-    fn grantors_by(&self, time: fn(Term) -> Duration) -> impl Iterator<Item = &Received> {
+    fn grantors_by(&self, time: fn(&Received) -> Duration) -> impl Iterator<Item = &Received> {
         let of = |identity: &Identity| Some(&self.peers.get(identity)?.received);
         self.fence.roster.iter().filter_map(move |identity| match &self.fence.moving {
             Some([old, new]) if old == identity => {
-                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| time(it.term())))
+                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| time(it)))
             }
             _ => of(identity),
         })
     }
 
     fn grantors(&self) -> impl Iterator<Item = &Received> {
-        self.grantors_by(|term| term.until)
+        self.grantors_by(|it| it.term().until)
     }
 
     fn is_in_force(&self) -> bool {
@@ -448,16 +603,18 @@ impl Leases {
             .chain(self.forgotten_until)
             .chain(self.own_forgotten_until)
             .chain(self.deferral_ends())
+            .chain(self.tell_at)
             .filter(|until| *until > now)
             .min()
     }
 
-    /// What it must fence before it can use the latest grants of a quorum.
+    /// What it must fence before it can use the latest grants of a quorum, or end an early fence.
     pub fn needed_fence(&self, now: Duration) -> u64 {
         let since = now.saturating_sub(self.timing.longest_lease());
         let mut floors: Vec<_> = self.grantors().filter_map(|it| it.floor_since(since)).collect();
         floors.sort_unstable();
-        floors.into_iter().take(self.quorum).next_back().unwrap_or(0)
+        let floor = floors.into_iter().take(self.quorum).next_back().unwrap_or(0);
+        floor.max(self.early.awaited_fence())
     }
 
     /// Queries that arrived by then may be answered unmarked.
@@ -474,7 +631,8 @@ impl Leases {
     /// The same for a machine that may be paused with its clocks. No length of time counts there, so
     /// a grant covers only the queries that arrived before it was asked for.
     pub fn confirmed_until(&self) -> Duration {
-        self.granted_by_quorum(|term| term.asked_at).min(self.lease_until())
+        let confirmed = self.said_by(self.quorum, |it| it.term().asked_at);
+        confirmed.max(self.unanimous_until()).min(self.lease_until())
     }
 
     /// Whether f + 1 sites are so much farther than the settings say that no query could get a
@@ -562,7 +720,8 @@ impl Leases {
     fn status(&self) -> Message {
         // One that answers nothing has, in effect, fenced everything.
         let fenced = if self.has_relinquished { Heights::MAX } else { self.fenced() };
-        Message { run: self.run, fenced, released: self.released, ..Message::default() }
+        let early = self.early.report();
+        Message { run: self.run, fenced, early, released: self.released, ..Message::default() }
     }
 }
 

@@ -28,7 +28,8 @@ impl Leases {
         let peer = self.peers.get_mut(&to.identity);
         let Some(peer) = peer.filter(|it| self.is_granting && it.urgent_at <= now) else { return };
         peer.urgent_at = now + GRANT_GAP;
-        let message = Message { grant: peer.given.grant(floor, Duration::ZERO, now), ..status };
+        let grant = peer.given.grant(floor, &self.early, Duration::ZERO, now);
+        let message = Message { grant, ..status };
         match to.identity == self.me.identity {
             true => self.receive(to, message, now),
             false => self.outbox.push((Some(to.identity), message)),

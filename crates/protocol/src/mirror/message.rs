@@ -7,7 +7,7 @@ use super::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{RosterProof, SecondaryStatus, Warrant};
-use septet_server::{Denials, Outage, Served, Unsealed, View};
+use septet_server::{Denials, Outage, Served, Undecided, Unsealed, View};
 use septet_zone::{
     Name, Salt, Seal, Snapshot, ZoneKey,
     proof::ProvenLeaf,
@@ -137,6 +137,8 @@ pub struct Cover {
     pub leased: Stamp,
     /// The last whose arrival its outage covers.
     pub pledged: Stamp,
+    /// The last that is [spared](Undecided::spared_until) the early fences.
+    pub spared: Stamp,
 }
 
 /// A [`View`] without its times, and with names in place of its versions.
@@ -151,6 +153,7 @@ pub struct Outlook {
     recent: Vec<VersionId>,
     fences: FencePlan,
     fenced: u64,
+    undecided_above: Option<u64>,
     newest_seal_s: Option<u32>,
     is_catching_up: bool,
     cut_off: bool,
@@ -169,7 +172,7 @@ impl Outlook {
         let View {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
             is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
-            lease_until: _, granted_until: _, granted_since: _,
+            undecided, lease_until: _, granted_until: _, granted_since: _,
         } = view.clone();
         let (mut named, mut sets) = (Versions::default(), Sets::default());
         let outlook = Self {
@@ -185,6 +188,7 @@ impl Outlook {
             fallback: fallback.map(|it| named.add(&it, true)),
             last_exact: last_exact.map(|it| named.add(&it, true)),
             recent: recent.iter().map(|it| named.add(it, true)).collect(),
+            undecided_above: undecided.map(|Undecided { above, spared_until: _ }| above),
             wait_limit_us: wait_limit.as_micros() as u64,
             connecting_us: connecting.as_micros() as u64,
             fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
@@ -199,7 +203,7 @@ impl Outlook {
         let Self {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
             is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us,
-            recent: mut named,
+            undecided_above, recent: mut named,
         } = self;
         let mut find = |id: VersionId, needs_seal: bool| {
             named.push(id);
@@ -207,6 +211,7 @@ impl Outlook {
         };
         let mut view = View {
             fences: sets.build(fences)?,
+            undecided: undecided_above.map(|above| Undecided { above, spared_until: Duration::ZERO }),
             wait_limit: Duration::from_micros(wait_limit_us),
             connecting: Duration::from_micros(connecting_us),
             fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,

@@ -159,13 +159,14 @@ impl Session {
 
     /// Rule: a view covers no query that arrived after the last ask left.
     fn take_cover(&mut self, cover: Cover) -> Result<(), Breach> {
-        let Cover { asked, leased, pledged } = cover;
-        if asked.max(leased).max(pledged) > self.asked {
+        let Cover { asked, leased, pledged, spared } = cover;
+        if asked.max(leased).max(pledged).max(spared) > self.asked {
             return Err(Breach::Unasked);
         }
         let mut view = self.next.take().or(self.view.take()).ok_or(Breach::OutOfTurn)?;
         view.lease_until = leased.covers_until();
         view.outage.iter_mut().for_each(|outage| outage.until = pledged.covers_until());
+        view.undecided.iter_mut().for_each(|it| it.spared_until = spared.covers_until());
         self.open.retain(|it| *it > asked);
         (self.view, self.cover) = (Some(view), cover);
         Ok(())

@@ -108,6 +108,7 @@ impl Subscriber {
             asked: self.last_ask_by(Duration::MAX),
             leased: self.last_ask_by(view.lease_until),
             pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),
+            spared: view.undecided.map(|it| self.last_ask_by(it.spared_until)).unwrap_or_default(),
         };
         let before = std::mem::replace(&mut self.outlook, outlook.clone());
         let new_sets = sets.since(&self.sets).inspect(|_| self.sets = sets.clone());

@@ -51,10 +51,14 @@ impl<T> FenceQueue<T> {
         self.unfenced.push_back((height, fence, touched));
     }
 
+    pub fn is_backed_up(&self, now: Duration) -> bool {
+        self.timed.front().is_some_and(|(_, at)| *at + self.patience <= now)
+    }
+
     /// The versions to fence now, in order. Those up to `needed` are not put off.
     pub fn take_due(&mut self, needed: u64, exposed: u64, now: Duration) -> Vec<(T, Touched)> {
         self.timed.retain(|(height, _)| *height > exposed);
-        let is_backed_up = self.timed.front().is_some_and(|(_, at)| *at + self.patience <= now);
+        let is_backed_up = self.is_backed_up(now);
         let changes_facts = |touched: &Touched| touched.as_ref().is_none_or(|it| !it.0.is_empty());
         let urgent = self.unfenced.iter().rfind(|it| changes_facts(&it.2)).map_or(0, |it| it.0);
         let mut due = Vec::new();

@@ -7,27 +7,38 @@
 //! [`Publication`] takes [`Event`]s, runs the [leases](crate::leases) within what the replica's
 //! [pledges](crate::outage::Pledges) allow, and gives its conclusions as a [`Step`].
 
+mod common;
 mod contention;
 mod fence_queue;
 mod fenced;
+mod promptness;
 mod stall;
+mod undecided;
 mod unsealed;
 
 pub use fenced::Touched;
 
 use crate::{
     Identity, Peer,
-    leases::{Fence, Leases, Message},
+    leases::{Ballot, Ceiling, Fence, Haste, Heights, Leases, Message, Prospect, Tip},
     outage::Conclusion,
     served,
 };
+use common::CommonFacts;
 use contention::Contention;
 use fence_queue::{FenceQueue, head_start};
-use fenced::FencedVersions;
+use fenced::{Change, FencedVersions};
+use promptness::Promptness;
 use septet_ledger::{Cluster, Signed, State, Version};
-use septet_server::{Fences, Served, Unsealed, View};
+use septet_server::{Fences, Served, Undecided, Unsealed, View};
+use septet_zone::trie::Hash;
 use stall::Stall;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use undecided::{Covered, UndecidedFences};
 use unsealed::UnsealedVersions;
 
 /// Versions that may be stored and not yet exposed. More are passed over.
@@ -39,8 +50,14 @@ const MAX_UNACKNOWLEDGED: usize = 128;
 pub enum Event {
     /// A peer's message has come, and its grant is genuine.
     Received(Peer, Box<Message>),
+    /// A block that is not final has been executed on a copy of the ledger.
+    Rehearsed(Box<Prospect>, Touched),
+    /// Ordering has come a step further.
+    Ballot(Ballot),
+    /// The log has grown, by a block that makes this version or none.
+    ///
     /// Rule: every version is fenced, in order, whether it was executed here or fetched.
-    Executed(Fence, Touched),
+    Executed(Tip, Option<(Box<Fence>, Touched)>),
     /// This version may be published before it is sealed.
     Offered(Box<Signed>),
     /// This version is sealed and on disk.
@@ -53,6 +70,8 @@ pub enum Event {
         linked: Vec<Identity>,
         /// Whether the signers have more work than they can do.
         is_saturated: bool,
+        /// Whether views are given more time than the table of delays calls for.
+        is_ordering_slow: bool,
     },
     /// Queries wait for grants, so it is time to ask these peers again.
     Demanded(Vec<Identity>),
@@ -114,11 +133,22 @@ pub struct Publication {
     may_be_paused: bool,
     leases: Leases,
     view: View,
-    queue: FenceQueue<Fence>,
+    /// What the versions of rehearsed blocks would change, and whether they are contended.
+    prospects: BTreeMap<Hash, (Change, bool)>,
+    /// Those that the view has fences for.
+    early_fences: BTreeMap<Hash, u64>,
+    undecided: UndecidedFences,
+    /// What the view covers without them.
+    spared: Covered,
+    common: CommonFacts,
+    promptness: Promptness,
+    /// Whether hostile leaders can leave a block undecided for no longer than usual.
+    is_ordering_prompt: bool,
+    queue: FenceQueue<(Fence, Option<Change>)>,
     fenced: FencedVersions,
     contention: Contention,
-    /// The view has the fences of NSEC3 records up to this height.
-    nsec3_fenced: u64,
+    /// The view has the fences of the versions up to these.
+    shown: Heights,
     unsealed: UnsealedVersions,
     /// Published versions, whose outcomes may not be told yet.
     unacknowledged: VecDeque<State>,
@@ -132,14 +162,21 @@ impl Publication {
     pub fn new(cluster: Arc<Cluster>, leases: Leases, may_be_paused: bool) -> Self {
         let timing = *leases.timing();
         Self {
+            common: CommonFacts::new(&cluster.origin),
             cluster,
             may_be_paused,
             view: View { fenced: leases.fenced().records, ..View::default() },
+            shown: Heights::default(),
             leases,
+            prospects: BTreeMap::new(),
+            early_fences: BTreeMap::new(),
+            undecided: UndecidedFences::default(),
+            spared: Covered::default(),
+            promptness: Promptness::default(),
+            is_ordering_prompt: false,
             queue: FenceQueue::new(timing.backlog),
             fenced: FencedVersions::default(),
             contention: Contention::new(timing),
-            nsec3_fenced: 0,
             unsealed: UnsealedVersions::default(),
             unacknowledged: VecDeque::new(),
             stored: VecDeque::new(),
@@ -158,19 +195,33 @@ impl Publication {
         &self.view
     }
 
+    /// A view with nothing but a lease and a fence. Whatever any site has acknowledged within that
+    /// lease is in a version that this replica has executed.
+    pub fn lease_of_executed_log(&self) -> View {
+        let Covered { lease_until, granted_until } = self.spared;
+        View { lease_until, granted_until, fenced: self.view.decided(), ..View::default() }
+    }
+
     /// Takes one event. Nothing follows from it before the next [`Self::step`].
     pub fn handle(&mut self, event: Event, now: Duration) {
         match event {
             Event::Received(from, message) => self.leases.receive(from, *message, now),
-            Event::Executed(mut fence, touched) => {
-                fence.is_contended =
-                    touched.as_ref().is_some_and(|it| self.contention.note(&it.0, now));
-                self.queue.push(fence.height, fence, touched, now);
+            Event::Rehearsed(prospect, touched) => self.on_rehearsed(*prospect, touched, now),
+            Event::Ballot(ballot) => self.leases.on_ballot(ballot, now),
+            Event::Executed(tip, version) => {
+                if let Some((fence, touched)) = version {
+                    self.on_version(&tip, *fence, touched, now);
+                }
+                self.leases.on_executed(tip);
+                let candidates = self.leases.early_candidates();
+                self.prospects.retain(|digest, _| candidates.contains(digest));
             }
             Event::Offered(version) => self.unsealed.offer(*version),
             Event::Stored(version) => self.on_stored(version),
             Event::Progressed(progress) => self.on_progress(progress, now),
-            Event::Renewal { linked, is_saturated } => {
+            Event::Renewal { linked, is_saturated, is_ordering_slow } => {
+                let steady = 1 + self.promptness.observe(self.leases.paces(now), now);
+                self.is_ordering_prompt = steady >= self.cluster.quorum() && !is_ordering_slow;
                 self.queue.patience =
                     if is_saturated { Duration::ZERO } else { self.leases.timing().backlog };
                 self.leases.renew(linked, now);
@@ -179,6 +230,28 @@ impl Publication {
             Event::Paused => self.may_be_paused = true,
             Event::Stretched(stretch) => self.leases.stretch_by(stretch),
         }
+    }
+
+    fn on_rehearsed(&mut self, mut prospect: Prospect, touched: Touched, now: Duration) {
+        if let Some((fence, (facts, serial))) = prospect.fence.as_mut().zip(touched) {
+            fence.is_contended = self.contention.note(&facts, now);
+            prospect.may_be_early &=
+                self.view.newest().is_some_and(|zone| !self.common.are_among(&facts, zone));
+            self.prospects
+                .insert(prospect.digest, (Change::new(&facts, serial), fence.is_contended));
+        }
+        self.leases.on_rehearsed(prospect);
+    }
+
+    fn on_version(&mut self, tip: &Tip, mut fence: Fence, touched: Touched, now: Duration) {
+        // A fetched version may stand for several.
+        let rehearsed = self.prospects.get(&tip.digest).filter(|_| fence.is_next).cloned();
+        let change = rehearsed.or_else(|| {
+            let (facts, serial) = touched.as_ref()?;
+            Some((Change::new(facts, *serial), self.contention.note(facts, now)))
+        });
+        fence.is_contended = change.as_ref().is_some_and(|(_, is_contended)| *is_contended);
+        self.queue.push(fence.height, (fence, change.map(|it| it.0)), touched, now);
     }
 
     fn on_stored(&mut self, version: Arc<Version>) {
@@ -201,10 +274,15 @@ impl Publication {
             true => u64::MAX,
             false => progress.signed.max(leases.needed_fence(now)),
         };
-        for (fence, touched) in self.queue.take_due(needed, self.exposed_height, now) {
-            self.fenced.push(fence.height, touched);
+        for ((fence, change), _) in self.queue.take_due(needed, self.exposed_height, now) {
+            self.fenced.push(fence.height, change);
             leases.fence(fence, now);
         }
+        leases.set_haste(match leases.timing() {
+            timing if !timing.fences_early() || self.queue.is_backed_up(now) => Haste::None,
+            timing if timing.releases_early() && self.is_ordering_prompt => Haste::Release,
+            _ => Haste::Fence,
+        });
         if progress.is_alone {
             leases.on_alone(now);
         }
@@ -224,10 +302,11 @@ impl Publication {
     pub fn step(
         &mut self,
         circumstances: Circumstances,
-        admit: impl FnOnce(u64) -> u64,
+        admit: impl FnOnce(Ceiling) -> Ceiling,
         now: Duration,
     ) -> Step {
-        self.leases.limit_releases(admit(self.leases.fenced().records));
+        let ceiling = admit(self.leases.propose_releases());
+        self.leases.limit_releases(ceiling);
         self.leases.settle(now);
         let agreed =
             if circumstances.withholds_versions { 0 } else { self.leases.agreed().records };
@@ -290,14 +369,20 @@ impl Publication {
 
     /// Returns whether the view's versions or fences have changed.
     fn set_fences(&mut self, has_published: bool) -> bool {
-        let (view, fenced) = (&mut self.view, self.leases.fenced());
-        if !has_published && (view.fenced, self.nsec3_fenced) == (fenced.records, fenced.nsec3) {
+        let (fenced, early) = (self.leases.fenced(), self.leases.early_fences());
+        if !has_published && (self.shown, &self.early_fences) == (fenced, early) {
             return false;
         }
-        (view.fenced, self.nsec3_fenced) = (fenced.records, fenced.nsec3);
-        view.fences = self.fenced.above(view.exposed.as_deref(), fenced.nsec3);
+        (self.shown, self.early_fences) = (fenced, early.clone());
+        let change_of = |(digest, height): (&Hash, &u64)| {
+            (*height, self.prospects.get(digest).map(|(change, _)| change))
+        };
+        let (view, early) =
+            (&mut self.view, Vec::from_iter(self.early_fences.iter().map(change_of)));
+        view.fenced = early.iter().map(|(height, _)| *height).fold(fenced.records, u64::max);
+        view.fences = self.fenced.above(view.exposed.as_deref(), fenced.nsec3, &early);
         if let Some(unsealed) = &mut view.unsealed {
-            unsealed.fences = self.fenced.above(Some(&unsealed.served), fenced.nsec3);
+            unsealed.fences = self.fenced.above(Some(&unsealed.served), fenced.nsec3, &early);
         }
         true
     }
@@ -316,8 +401,14 @@ impl Publication {
             false => view.granted_until,
         };
         stall.allow(query_wait);
-        let is_stalled =
-            !withholds_versions && stall.observe(view.fenced, self.exposed_height, now);
+        let decided = leases.fenced().records;
+        let is_stalled = !withholds_versions && stall.observe(decided, self.exposed_height, now);
+        self.spared = self.undecided.observe(view, decided, now);
+        let spared_until = leases.spared_until().min(view.lease_until).max(self.spared.lease_until);
+        self.spared.lease_until = spared_until;
+        self.spared.granted_until = self.spared.granted_until.max(spared_until);
+        view.undecided =
+            (view.fenced > decided).then_some(Undecided { above: decided, spared_until });
         view.awaits_grants = !(leases.is_cut_off() || is_roster_old || newest.is_none());
         view.cut_off = is_stalled || !view.awaits_grants;
         // A candidate has no lease until it follows the blocks, and that is no outage.
@@ -343,6 +434,7 @@ fn gist(view: &View) -> impl PartialEq + use<> {
         view.lease_until,
         view.granted_until,
         view.granted_since,
+        view.undecided,
         view.wait_limit,
         view.cut_off,
         view.is_catching_up,

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use septet_protocol::{
     Table, encode,
-    leases::{ConditionalRelease, Grant, Heights, Message},
+    leases::{ConditionalRelease, EarlyReport, Grant, Heights, Message, Reach},
     outage::Answer,
     wire::{BatchId, BlockMessage, DateReport, Gossip, Lane, Mark, Reply, Request, VoteStatus},
 };
@@ -74,14 +74,25 @@ fn gossip_is_pinned() {
 #[test]
 fn lease_messages_are_pinned() {
     let heights = |records| Heights { records, nsec3: records - 1 };
-    let grant = Grant { to: [6; 16], asked_at_us: 7, held_us: 8, length_us: 9, floor: heights(41) };
-    pin(grant, "6*16 7:8 8:8 9:8 41:8 40:8");
+    let (floor, early_floor) = (heights(41), Reach { round: (2, 3), height: 42 });
+    let grant = Grant {
+        to: [6; 16],
+        asked_at_us: 7,
+        held_us: 8,
+        length_us: 9,
+        floor,
+        early_floor,
+        released: 43,
+        executed: 44,
+    };
+    pin(grant, "6*16 7:8 8:8 9:8 41:8 40:8 2:8 3:8 42:8 43:8 44:8");
     let holders = vec![([2; 32], [3; 16])];
     let message = Message {
         run: [5; 16],
         fenced: heights(11),
         released: heights(21),
-        conditional: Some(ConditionalRelease { height: heights(31), holders }),
+        early: EarlyReport { round: (1, 5), accepted: Some(((1, 6), [7; 32])) },
+        conditional: Some(ConditionalRelease { height: heights(31), round: (1, 4), holders }),
         ask: Some(4),
         is_urgent: true,
         grant: None,
@@ -89,5 +100,9 @@ fn lease_messages_are_pinned() {
         votes_late: false,
         tags: vec![[8; 32]],
     };
-    pin(message, "5*16 11:8 10:8 21:8 20:8 1 31:8 30:8 1:4 2*32 3*16 1 4:8 1 0 1 0 1:4 8*32");
+    pin(
+        message,
+        "5*16 11:8 10:8 21:8 20:8 1:8 5:8 1 1:8 6:8 7*32 \
+         1 31:8 30:8 1:8 4:8 1:4 2*32 3*16 1 4:8 1 0 1 0 1:4 8*32",
+    );
 }

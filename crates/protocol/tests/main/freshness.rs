@@ -5,7 +5,12 @@
 //! version of it that any honest replica had exposed before the query arrived, and an NSEC3 record
 //! every version that any had acknowledged. Each mutant undoes one clause of the rule from outside,
 //! and must break the property.
+//!
+//! In the worlds of [`early`], blocks are also fenced and released before they are final.
 
+mod early;
+
+use early::{Knowledge, Proposal};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Dice, seq::IndexedRandom};
 use septet_protocol::{
     Peer, Timing,
@@ -24,6 +29,8 @@ const STEP: Duration = Duration::from_millis(20);
 const STEPS: u32 = 600;
 /// From this seed on, the attacker also chooses by how much each replica stretches its leases.
 const STRETCHED: u64 = 1 << 32;
+/// From this seed on, it orders the blocks too.
+const EARLY: u64 = 2 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mutant {
@@ -50,6 +57,7 @@ enum Mutant {
     NoNsec3Floor,
     DeferredIsReportedFenced,
     ConditionIncludesDeferred,
+    Early(early::Mutant),
 }
 
 enum Event {
@@ -83,6 +91,7 @@ struct Replica {
     start_block: u64,
     is_alone: bool,
     waiting: Vec<Query>,
+    knowledge: Knowledge,
 }
 
 struct Query {
@@ -99,6 +108,8 @@ struct World {
     mutant: Option<Mutant>,
     timing: Timing,
     is_stretched: bool,
+    /// Empty unless blocks are fenced early.
+    proposals: Vec<Proposal>,
     now: Duration,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     /// Numbers events and runs.
@@ -122,6 +133,12 @@ struct World {
     stale_answers: u64,
     /// Releases by a successor whose predecessor was still running.
     early_releases: u64,
+    /// First publications of a version, by a replica that had not released it by its height.
+    early_versions: u64,
+    /// Times that a query was spared an early fence.
+    spared_answers: u64,
+    /// An honest site has helped to sign each version up to this. It limits only worlds with early fences.
+    signed: u64,
 }
 
 type Replicas = [Option<Replica>; PLACES];
@@ -132,7 +149,8 @@ impl World {
             dice: Dice::seed_from_u64(seed),
             mutant,
             timing: Timing::new(&Default::default()),
-            is_stretched: seed >= STRETCHED,
+            is_stretched: (STRETCHED..EARLY).contains(&seed),
+            proposals: Vec::from_iter((seed >= EARLY).then(Proposal::genesis)),
             now: Duration::from_secs(100),
             events: BTreeMap::new(),
             count: 0,
@@ -148,6 +166,9 @@ impl World {
             deferred_answers: 0,
             stale_answers: 0,
             early_releases: 0,
+            early_versions: 0,
+            spared_answers: 0,
+            signed: if seed >= EARLY { 0 } else { u64::MAX },
         };
         let mut replicas = Replicas::default();
         for (place, site) in replicas.iter_mut().zip(1..=HONEST as u8) {
@@ -185,7 +206,16 @@ impl World {
     }
 
     fn fence(&self, me: Peer, height: u64, is_next: bool) -> Fence {
-        let mut numbers = self.rosters[height as usize];
+        self.fence_under(self.rosters[height as usize], me, height, is_next)
+    }
+
+    fn fence_under(
+        &self,
+        mut numbers: [u8; HONEST],
+        me: Peer,
+        height: u64,
+        is_next: bool,
+    ) -> Fence {
         if self.is(Mutant::PredecessorReleasesOn) {
             let own = &mut numbers[usize::from(me.site) - 1];
             *own = me.identity[1].min(*own);
@@ -217,6 +247,7 @@ impl World {
             start_block: if self.is(Mutant::NoStartBlock) { 0 } else { self.touched.len() as u64 },
             is_alone: false,
             waiting: Vec::new(),
+            knowledge: Knowledge::new(on_disk, self.proposals.len()),
         }
     }
 
@@ -233,7 +264,9 @@ impl World {
     }
 
     fn plan_step(&mut self, replicas: &mut Replicas) {
-        if self.dice.random_bool(0.15) {
+        if !self.proposals.is_empty() {
+            self.order(replicas);
+        } else if self.dice.random_bool(0.15) {
             self.commit(replicas);
         }
         if self.dice.random_bool(0.08) {
@@ -262,15 +295,19 @@ impl World {
 
     /// Makes a version, which may put candidates in force.
     fn commit(&mut self, replicas: &Replicas) {
-        let mut roster = *self.rosters.last().unwrap();
+        let roster = self.roster_after(*self.rosters.last().unwrap(), replicas);
+        self.rosters.push(roster);
+        self.touched.push(self.dice.random_range(0..NAMES));
+    }
+
+    fn roster_after(&mut self, mut roster: [u8; HONEST], replicas: &Replicas) -> [u8; HONEST] {
         for Peer { site, identity } in replicas.iter().flatten().map(|replica| replica.me) {
             let in_force = &mut roster[usize::from(site) - 1];
             if identity[1] > *in_force && self.dice.random_bool(0.3) {
                 *in_force = identity[1];
             }
         }
-        self.rosters.push(roster);
-        self.touched.push(self.dice.random_range(0..NAMES));
+        roster
     }
 
     /// Takes a site's recovery one step further: starts a candidate, or ends a replaced replica.
@@ -342,6 +379,7 @@ impl World {
                 replica.leases.renew(linked, clock);
                 self.lie(replica, clock);
             }
+            Event::Fence(count) if !self.proposals.is_empty() => self.learn(replica, count, clock),
             Event::Fence(count) => {
                 let height = (replica.fenced + count).min(self.touched.len() as u64 - 1);
                 let fence = self.fence(me, height, height == replica.fenced + 1);
@@ -361,9 +399,10 @@ impl World {
                 }
             }
         }
-        if replica.fenced >= replica.start_block {
+        if replica.fenced >= replica.start_block && self.has_fenced_since_start(replica) {
             replica.leases.on_start_confirmed();
         }
+        replica.leases.propose_releases();
         replica.leases.settle(clock);
         for (to, message) in replica.leases.take_messages() {
             let is_early = message.released.records > replica.released && !replica.is_alone;
@@ -374,9 +413,10 @@ impl World {
         let alone = self.is(Mutant::NoReleaseQuorum);
         let agreed = if alone { Heights::both(replica.released) } else { replica.leases.agreed() };
         if self.unsigned_until[who] < self.now {
-            replica.exposed = replica.exposed.max(agreed.records);
+            replica.exposed = replica.exposed.max(agreed.records.min(self.signed));
             replica.leases.on_published(replica.exposed);
         }
+        self.early_versions += u64::from(replica.exposed > self.exposed.max(replica.released));
         self.exposed = self.exposed.max(replica.exposed);
         let released =
             if self.is(Mutant::AcknowledgeWhenPublished) { u64::MAX } else { agreed.nsec3 };
@@ -426,12 +466,13 @@ impl World {
         if self.is(Mutant::DeferredIsReportedFenced) {
             message.fenced.nsec3 = message.fenced.records;
         }
-        if let Some(ConditionalRelease { holders, height }) = &mut message.conditional {
+        if let Some(ConditionalRelease { holders, height, .. }) = &mut message.conditional {
             if self.is(Mutant::ConditionIncludesDeferred) {
                 height.nsec3 = height.records;
             }
             holders.truncate(holders.len() - usize::from(self.is(Mutant::ConditionOmitsAHolder)));
         }
+        self.spoil_rounds(from, &mut message);
         let is_for = |place: &usize| to.map_or(*place != who, |to| place_of(&to) == *place);
         for place in (0..PLACES).filter(is_for) {
             if self.dice.random_bool(0.98) {
@@ -444,13 +485,19 @@ impl World {
 
     fn answer(&mut self, replica: &mut Replica) {
         let (lease_until, nsec3) = (replica.leases.lease_until(), replica.leases.fenced().nsec3);
+        let (early, spared_until) = (self.early_fences(replica), replica.leases.spared_until());
         replica.waiting.retain_mut(|query| {
-            if query.need.is_none() && query.arrived <= lease_until {
+            // An early fence may end, so a query goes by the lowest that any view has needed.
+            if (query.need.is_none() || !self.proposals.is_empty()) && query.arrived <= lease_until
+            {
                 let fenced = if query.is_for_neighbour { nsec3 } else { replica.fenced };
                 let [need, change] =
                     [fenced, replica.fenced].map(|it| self.last_touch(query.name, it));
                 self.deferred_answers += u64::from((need..change).contains(&replica.exposed));
-                query.need = Some(need);
+                let most = if query.arrived <= spared_until { replica.fenced } else { u64::MAX };
+                self.spared_answers += u64::from(early[usize::from(query.name)] > most);
+                let need = need.max(early[usize::from(query.name)].min(most));
+                query.need = Some(query.need.map_or(need, |before| before.min(need)));
             }
             let is_due = |need| replica.exposed >= need || self.is(Mutant::NoHold);
             let is_answered = query.need.is_some_and(is_due);
@@ -576,6 +623,7 @@ fn only_the_run_that_holds_a_grant_meets_the_condition_of_a_release() {
     let mut leases = Leases::new(peer(1, 1), [1; 16], 5, Timing::new(&Default::default()), on_disk);
     let conditional = Some(ConditionalRelease {
         height: Heights::both(9),
+        round: Default::default(),
         holders: vec![(holder.identity, [2; 16])],
     });
     let release = Message { conditional, ..Message::default() };

@@ -145,7 +145,7 @@ fn no_query_waits_for_as_long_as_is_promised_or_as_a_retiring_replica_has() {
 fn grant(asked_at: Duration, length: Duration, floor: u64) -> Message {
     let [asked_at_us, length_us] = [asked_at, length].map(|time| time.as_micros() as u64);
     let floor = Heights::both(floor);
-    let grant = Some(Grant { to: [1; 16], asked_at_us, held_us: 0, length_us, floor });
+    let grant = Some(Grant { to: [1; 16], asked_at_us, length_us, floor, ..Grant::default() });
     Message { fenced: floor, released: floor, grant, ..Message::default() }
 }
 

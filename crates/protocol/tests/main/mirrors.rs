@@ -78,6 +78,16 @@ fn a_reply_covers_only_the_queries_that_came_before_its_ask() {
 }
 
 #[test]
+fn only_the_queries_before_a_spared_ask_are_spared_an_early_fence() {
+    let [version] = versions();
+    let above = version.height();
+    let undecided = Some(septet_server::Undecided { above, spared_until: 1_025 * MS });
+    let early = View { fenced: above + 1, undecided, ..leased(&version, 9_000) };
+    let view = Link::new(&version).ask(20).ask(30).tell(&early).unwrap();
+    assert_eq!([19, 21].map(|ms| view.needed_by(ms * MS)), [above, above + 1].map(Some));
+}
+
+#[test]
 fn a_reply_to_an_ask_that_was_not_made_ends_the_link() {
     let [version] = versions();
     let mut link = Link::new(&version);

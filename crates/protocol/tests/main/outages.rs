@@ -7,7 +7,7 @@
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Dice, seq::SliceRandom};
 use septet_protocol::{
     Peer, Timing,
-    leases::{Fence, Grant, Heights, Leases, Message},
+    leases::{Ceiling, Fence, Grant, Heights, Leases, Message},
     outage::{Change, Doubts, Finding, Pledges, Position, Tally, Word},
 };
 use septet_server::thread_time;
@@ -129,6 +129,10 @@ fn doubts(position: Position, changes: Vec<Change>) -> Arc<Doubts> {
 
 fn fence(height: u64) -> Fence {
     Fence { height, roster: roster(), is_next: true, ..Fence::default() }
+}
+
+fn up_to(height: u64) -> Ceiling {
+    Ceiling { height, ..Ceiling::default() }
 }
 
 fn at(height: u64) -> Position {
@@ -337,8 +341,8 @@ impl World {
         if replica.executed >= replica.start_block {
             replica.leases.on_start_confirmed();
         }
-        let ceiling = replica.pledges.admit(replica.executed, now);
-        replica.leases.limit_releases(if holds { ceiling } else { u64::MAX });
+        let ceiling = replica.pledges.admit(up_to(replica.executed), now);
+        replica.leases.limit_releases(if holds { ceiling } else { Ceiling::MAX });
         replica.leases.settle(now);
         replica.acknowledged = replica.acknowledged.max(replica.leases.agreed().records);
         if !replica.leases.has_lapsed() {
@@ -358,7 +362,7 @@ impl World {
         let Replica { offer, pledges, leases, .. } = &mut self.replicas[who];
         match offer {
             _ if self.now < self.abstains_until[who] => abstention,
-            Some((height, doubts)) if pledges.give(*height, length, self.now) => {
+            Some((height, doubts)) if pledges.give(up_to(*height), length, self.now) => {
                 Word::Pledges(asked_at + length, doubts.clone())
             }
             _ if leases.has_lapsed() => abstention,
@@ -906,9 +910,12 @@ fn the_longest_lists_of_two_liars_are_weighed_in_less_time_than_they_take_to_sor
 #[test]
 fn no_pledge_is_given_below_what_may_have_been_released_and_none_is_passed() {
     let (mut pledges, [start, lease]) = (Pledges::default(), [100, 1].map(Duration::from_secs));
-    assert_eq!(pledges.admit(7, start), 7);
-    assert!(!pledges.give(6, lease, start) && pledges.give(8, lease, start));
-    assert_eq!([start + lease, start + 2 * lease].map(|now| pledges.admit(9, now)), [8, 9]);
+    assert_eq!(pledges.admit(up_to(7), start), up_to(7));
+    assert!(!pledges.give(up_to(6), lease, start) && pledges.give(up_to(8), lease, start));
+    assert_eq!(
+        [start + lease, start + 2 * lease].map(|now| pledges.admit(up_to(9), now).height),
+        [8, 9]
+    );
 }
 
 /// Site 1 has been cut off for an hour. Whoever answers for sites 2 and 3 has their identities, and

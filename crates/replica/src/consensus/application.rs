@@ -17,7 +17,7 @@ use commonware_consensus::{
         Plan,
         types::{Activity, Attributable, Context},
     },
-    types::Round,
+    types::{Participant, Round},
 };
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
@@ -28,7 +28,10 @@ use septet_follower::{
     runtime::{Runtime, now_ms},
 };
 use septet_ledger::{Block, Flaw};
-use septet_protocol::pacemaker::{Event, Obstacle, throttle};
+use septet_protocol::{
+    leases::Ballot,
+    pacemaker::{Event, Obstacle, throttle},
+};
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeSet, HashSet},
@@ -203,12 +206,18 @@ impl<E: Runtime> Inner<E> {
     fn accept(self: &Arc<Self>, held: &Arc<Held>) {
         self.blocks.keep(held);
         // A large block is rehearsed beside the votes to notarize it, and so delays no round of signing.
-        // Not after a failed view, or a series of those would take up all places for speculations.
+        // So is any block at a site whose fence has far to go. Not after a failed view, or a series of
+        // those would take up all places for speculations.
+        let Node { site, cluster, timing, .. } = &*self.node;
+        let is_remote = timing.fences_on_accepting(*site, held.block.leader, cluster.quorum());
         let parent = self.blocks.get(&held.block.parent);
         if parent.is_some_and(|parent| parent.block.view + 1 == held.block.view)
-            && outline::is_large_and_far(held, &self.node.timing)
+            && (is_remote || outline::is_large_and_far(held, timing))
         {
             self.likely.add(held);
+        }
+        if is_remote {
+            self.blocks.ballots.note(Ballot::Accepted(held.round(), held.digest));
         }
         self.timer.note_accepted(held.block.view, !held.block.updates.is_empty());
         self.follow_up();
@@ -330,6 +339,27 @@ impl<E: Runtime> Inner<E> {
         Event::Reviewed { had_work_for, censors }
     }
 
+    fn is_own(&self, signer: Participant) -> bool {
+        let mut members = self.leaders.members().iter();
+        members.any(|(it, voter)| it.identity == self.node.identity && *voter == signer)
+    }
+
+    fn note_failure(&self, round: Round, with_next: bool) {
+        let [leader, next] = [0, 1].map(|it| self.leaders.of(round.view().get() + it).site);
+        let next = with_next.then_some(next);
+        self.blocks.ballots.note(Ballot::Failed { round: turn(round), leader, next });
+    }
+
+    /// A view has failed too if its block is notarized, and is not final when an honest leader's would be.
+    async fn expect_finalization(&self, round: Round) {
+        select! {
+            _ = self.blocks.finalization_of(round.epoch().get(), round.view().get()) => {},
+            _ = self.ctx.sleep(2 * self.node.timing.delay + self.node.timing.slack) => {
+                self.note_failure(round, true);
+            },
+        }
+    }
+
     fn view_ended(&self, round: Round, has_block: bool) {
         let leader = self.leaders.of(round.view().get()).site;
         tracing::debug!(%round, leader, has_block, "a turn has ended");
@@ -349,7 +379,12 @@ impl<E: Runtime> Inner<E> {
             }
             self.likely.add(&held);
             let voter = self.clone();
-            self.ctx.child("forward").spawn(move |_| async move { voter.forward(&held).await });
+            self.ctx.child("forward").spawn(move |_| async move {
+                voter.forward(&held).await;
+                if voter.node.timing.fences_early() {
+                    voter.expect_finalization(round).await;
+                }
+            });
             self.blocks.written(&digest).await;
         }
         true
@@ -452,16 +487,16 @@ impl<E: Runtime> Reporter for Voter<E> {
                 votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
                 timer.note_vote(vote.signer(), vote.view().get(), false);
             }
-            // Its own vote is reported only once it is on disk.
+            // Its own votes are reported only once they are on disk.
             Activity::Nullify(vote) => {
                 timer.note_vote(vote.signer(), vote.view().get(), true);
-                let Inner { node, gate, leaders, .. } = &*self.0;
-                let mut members = leaders.members().iter();
-                if members
-                    .any(|(it, voter)| it.identity == node.identity && *voter == vote.signer())
-                {
-                    gate.note_given_up(turn(vote.round));
+                if self.0.is_own(vote.signer()) {
+                    self.0.gate.note_given_up(turn(vote.round));
+                    self.0.note_failure(vote.round, false);
                 }
+            }
+            Activity::Finalize(vote) if self.0.is_own(vote.signer()) => {
+                blocks.ballots.note(Ballot::Voted(turn(vote.round())));
             }
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
@@ -476,6 +511,8 @@ impl<E: Runtime> Reporter for Voter<E> {
             Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),
             Activity::Nullification(votes) => {
                 self.0.view_ended(votes.round(), false);
+                blocks.ballots.note(Ballot::Nullified(turn(votes.round())));
+                self.0.note_failure(votes.round(), false);
                 timer.view_ended(votes.view().get(), false);
                 // A view that fails while the voters wait for the signers needs no longer timeout.
                 if self.0.awaited_seal(votes.round()).is_some() {

@@ -4,7 +4,7 @@
 //! A block is on disk before this replica votes to finalize it, so at least f + 1 honest disks
 //! hold every finalized block. Nobody waits for a disk after that.
 
-use super::outline;
+use super::{in_flight::Ballots, outline};
 use crate::{
     mempool::Held,
     net::{inbox::Inbox, lane::Ration, links::Outbox},
@@ -20,7 +20,8 @@ use septet_follower::{
 use septet_ledger::{Block, Capacity, Finalized, Progress, Site};
 use septet_protocol::{
     Identity, Peer, encode,
-    wire::{BlockMessage as Message, Outline},
+    leases::Ballot,
+    wire::{BlockMessage as Message, Outline, Round},
 };
 use septet_zone::trie::Hash;
 use std::{
@@ -49,6 +50,7 @@ pub struct Blocks {
     highest: Arc<Writer<u64>>,
     outbox: Outbox<Message>,
     shelf: Watched<Shelf>,
+    pub ballots: Arc<Ballots>,
 }
 
 #[derive(Default)]
@@ -58,6 +60,8 @@ struct Shelf {
     unwritten: Vec<Arc<Held>>,
     /// Those that this incarnation may have voted to finalize, in this run or an earlier one.
     certified: BTreeSet<Hash>,
+    /// The latest round of those, in this run.
+    certified_round: Round,
     /// The epoch, view and block of the earlier runs' last vote to finalize, until this run casts a later one.
     last_vote: Option<((u64, u64), Hash)>,
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
@@ -127,7 +131,8 @@ impl Blocks {
         let journal = Journal::open(ctx, "blocks", SEGMENT_BYTES, read).await?;
         let heights = shelf.kept.values().map(|(held, _)| held.block.height);
         highest.set(heights.max().unwrap_or(0));
-        Ok((Self { node, chain, peers, highest, outbox, shelf: Watched::new(shelf) }, journal))
+        let (shelf, ballots) = (Watched::new(shelf), Arc::default());
+        Ok((Self { node, chain, peers, highest, outbox, shelf, ballots }, journal))
     }
 
     pub fn get(&self, digest: &Hash) -> Option<Arc<Held>> {
@@ -189,8 +194,15 @@ impl Blocks {
         self.keep(held);
         self.shelf.with(|shelf| {
             shelf.certified.insert(held.digest);
-            shelf.last_vote.take_if(|(round, _)| *round <= (held.block.epoch, held.block.view));
+            shelf.certified_round = shelf.certified_round.max(held.round());
+            shelf.last_vote.take_if(|(round, _)| *round <= held.round());
         });
+        self.ballots.note(Ballot::Certified(held.round(), held.digest));
+    }
+
+    /// The latest round in which this run has certified a block.
+    pub fn certified_round(&self) -> Round {
+        self.shelf.with(|shelf| shelf.certified_round)
     }
 
     /// Fetches a block and its ancestors above the height `known`, unless they are more than `most`.
@@ -267,6 +279,7 @@ impl Blocks {
     }
 
     pub fn finalize(&self, epoch: u64, view: u64, digest: Hash) {
+        self.ballots.note(Ballot::Finalized((epoch, view)));
         self.shelf.update(|shelf| {
             let latest = shelf.finalized.entry(epoch).or_default();
             *latest = (view, digest).max(*latest);

@@ -67,6 +67,11 @@ impl PeerHealth {
         self.pacemaker(|it| it.detector().is_absent(site))
     }
 
+    /// Whether views are given more time than the table of delays calls for.
+    pub fn are_timeouts_longer(&self) -> bool {
+        self.pacemaker(|it| !it.backoff().is_zero())
+    }
+
     pub fn votes_late(&self, _faults: usize) -> bool {
         self.pacemaker(|it| it.detector().own_votes_are_late())
     }

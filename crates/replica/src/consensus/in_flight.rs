@@ -3,12 +3,14 @@
 use crate::mempool::Held;
 use septet_follower::runtime::Watched;
 use septet_ledger::Progress;
-use septet_protocol::wire::Round;
+use septet_protocol::{leases::Ballot, wire::Round};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// More blocks than this are not rehearsed, and are executed when they are final. The
 /// [shelf](super::Blocks) keeps them all anyway.
 const MAX_LIKELY: usize = 256;
+/// The publisher takes them at each renewal at the latest. One that is lost costs only time.
+const MAX_BALLOTS: usize = 4_096;
 
 /// The blocks that are likely to be finalized. Consensus puts them here in any order, and the pipeline takes them out.
 #[derive(Default)]
@@ -33,6 +35,25 @@ impl Likely {
             blocks.extract_if(.., |_, held| fits(held)).next().map(|(_, held)| held)
         };
         self.0.wait(take).await
+    }
+}
+
+/// What has happened in each round, until the publisher takes it.
+#[derive(Default)]
+pub struct Ballots(Watched<Vec<Ballot>>);
+
+impl Ballots {
+    pub fn note(&self, ballot: Ballot) {
+        self.0.update(|ballots| ballots.extend((ballots.len() < MAX_BALLOTS).then_some(ballot)));
+    }
+
+    pub fn take(&self) -> Vec<Ballot> {
+        self.0.with(std::mem::take)
+    }
+
+    /// Waits until there is one to take. A finalization can wait until its block is executed.
+    pub async fn news(&self) {
+        self.0.until(|all| all.iter().any(|it| !matches!(it, Ballot::Finalized(_)))).await;
     }
 }
 

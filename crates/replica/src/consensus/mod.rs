@@ -20,7 +20,7 @@ mod votes;
 
 pub use blocks::{Blocks, RETAINED_BLOCKS};
 pub use health::PeerHealth;
-pub use in_flight::Likely;
+pub use in_flight::{Ballots, Likely};
 
 use crate::{
     dates::Dates,

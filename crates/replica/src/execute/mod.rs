@@ -99,6 +99,7 @@ enum Finished {
 
 impl<E: Runtime> Pipeline<E> {
     pub fn new(ctx: E, stages: Stages<E>, state: State) -> Self {
+        stages.freshness.begin_at(&state);
         Self {
             ledger: Ledger::new(stages.node.cluster.clone(), &state),
             stages,
@@ -204,6 +205,14 @@ impl<E: Runtime> Pipeline<E> {
             return Ok(());
         }
         result.rebase(&self.signed);
+        let before = match self.speculations.parent_of(block) {
+            Some(parent) => (parent.progress().level, parent.serial()),
+            None => (self.ledger.progress().level, self.ledger.serial()),
+        };
+        let may_be_early = self.stages.node.timing.fences_early()
+            && (block.epoch, before)
+                == (result.progress().epoch, (result.progress().level, result.serial()));
+        self.stages.freshness.rehearsed(&held, &result, may_be_early);
         // A new share is derived only once the block that ends its resharing is final.
         if let Some((messages, period, roster)) = result.to_sign()
             && self.ledger.affairs().period.as_ref().is_some_and(|it| it.number == period.number)
@@ -253,19 +262,23 @@ impl<E: Runtime> Pipeline<E> {
             }
         };
         node.meter.updates.inc_by(block.updates.len() as u64);
-        if let Some(executed) = &executed {
+        if executed.is_some() {
             let lineup = Lineup::of(self.ledger.progress(), self.ledger.affairs());
             outage.hold_for_lineup(lineup, &mut self.unnoted);
-            let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             mempool.note_rooms(self.ledger.rooms());
-            freshness.fence(fence, Some((executed.zone.touched().to_vec(), executed.serial())));
         }
-        freshness.executed(block, held.digest);
+        let version =
+            executed.as_ref().map_or(tip.head.with(|head| head.version_height), Executed::height);
+        let fence = executed.as_ref().map(|executed| {
+            let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
+            (fence.into(), Some((executed.zone.touched().to_vec(), executed.serial())))
+        });
+        freshness.executed(held, version, fence, node.timing.fences_early());
         mempool.executed(held, executed.as_ref());
         tip.head.update(|head| {
             head.progress = *self.ledger.progress();
             head.affairs = self.ledger.affairs().clone();
-            head.version_height = executed.as_ref().map_or(head.version_height, Executed::height);
+            head.version_height = version;
         });
         let Some(executed) = executed else { return Ok(()) };
         let [kept_at, finalized_at] =
@@ -395,7 +408,7 @@ impl<E: Runtime> Pipeline<E> {
             self.speculations = Speculations::default();
             self.ledger = Ledger::new(self.stages.node.cluster.clone(), sealed);
             self.stages.mempool.note_rooms(self.ledger.rooms());
-            self.stages.freshness.fence(Fence::fetched(sealed), touched());
+            self.stages.freshness.fetched(sealed, touched());
             self.stages.tip.head.set(Head::of(sealed));
         }
         if self.signed.height() < height {

@@ -136,7 +136,8 @@ impl Replica {
             health: self.health.clone(),
             witnessed: gate.witnessed.clone(),
             findings: self.findings.clone(),
-
+            ballots: blocks.ballots.clone(),
+            hooks: self.conduct.clone(),
             freshness: freshness.clone(),
             keyring: keyring.clone(),
             mempool: mempool.clone(),

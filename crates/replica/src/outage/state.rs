@@ -9,6 +9,7 @@ use septet_follower::{
     runtime::{Reader, Watched},
 };
 use septet_ledger::{Progress, Site};
+use septet_protocol::leases::Ceiling;
 use septet_protocol::outage::{Answer, Conclusion, Encoded, Lineup, Pledges, Presence, Question};
 use septet_zone::trie::Hash;
 use std::{
@@ -65,8 +66,8 @@ impl Handover {
 /// What it is ready to pledge.
 #[derive(Clone)]
 pub(super) struct Offer {
-    /// Its doubts cover every block that it has executed, which is all up to this.
-    pub height: u64,
+    /// Its doubts cover every block that it has executed or certified, which is all up to this.
+    pub listed: Ceiling,
     /// By the version on which its doubts build.
     pub length: Duration,
     pub doubts: Encoded,
@@ -150,7 +151,7 @@ impl OutageState {
     }
 
     /// See [`Pledges::admit`].
-    pub fn admit(&self, fenced: u64, now: Duration) -> u64 {
+    pub fn admit(&self, fenced: Ceiling, now: Duration) -> Ceiling {
         self.pledges.lock().admit(fenced, now)
     }
 
@@ -260,6 +261,6 @@ impl OutageState {
     pub(super) fn pledge(&self) -> Option<Offer> {
         let offer = self.offer.lock().clone().filter(|_| self.is_unsure.get())?;
         let now = self.node.meter.now();
-        self.pledges.lock().give(offer.height, offer.length, now).then_some(offer)
+        self.pledges.lock().give(offer.listed, offer.length, now).then_some(offer)
     }
 }

@@ -33,6 +33,7 @@ use septet_ledger::{
 };
 use septet_protocol::{
     Identity, encode,
+    leases::Ceiling,
     outage::{Change, Conclusion, Doubts, Inquiry, PledgeClient, Position, Word},
     wire::{Reply, Request},
 };
@@ -560,7 +561,8 @@ fn releases(replica: Replica, log: &Log, before: &Arc<Version>, block: Option<&F
             _ = ctx.sleep(MOMENT) => {},
         }
         assert_eq!(head.get().version_height, log.state().height());
-        outage.admit(log.state().height(), Duration::ZERO) > before.height()
+        let fenced = Ceiling { height: log.state().height(), ..Ceiling::default() };
+        outage.admit(fenced, Duration::ZERO).height > before.height()
     })
 }
 

@@ -19,6 +19,7 @@ use septet_follower::{
 use septet_ledger::{CannotVote, DiskState, Site, SiteCard, Version};
 use septet_protocol::{
     Timing,
+    leases::Ceiling,
     outage::{
         Answer, Doubts, Encoded, Inquiry, Lineup, MAX_BLOCKS, PledgeClient, Policy, Position,
         Successor, Tally, Word,
@@ -359,6 +360,7 @@ impl Watcher {
             let sealed = self.sealed();
             let (executed, began) = (self.chain.head.get(), self.node.meter.now());
             let head = self.outage.beyond(&executed);
+            let certified = self.blocks.get().map(|it| it.0.certified_round()).unwrap_or_default();
             // Rule: a site that hears f + 1 others vouch gives no pledge. It only lags.
             let lags = inquiry.lock().tally.do_others_vouch(began)
                 || (began < first_words_at && self.seems_only_busy(&sealed));
@@ -398,7 +400,7 @@ impl Watcher {
             let may_pledge = !may_lack_next_epoch && self.may_pledge(&head, lists);
             let length = Timing::at(&self.node.cluster, &sealed).pledge_kept();
             let offer = own.filter(|_| missing.is_none() && may_pledge).map(|own| Offer {
-                height: executed.progress.height,
+                listed: Ceiling { height: executed.progress.height, round: certified },
                 length,
                 doubts: own.encoded.clone(),
                 needs_witness: self.policy.may_be_paused && own.doubts.is_disk_confirmed,

@@ -297,10 +297,14 @@ async fn fence(State(port): State<Arc<Port>>) -> Json<Option<u64>> {
     let (arrived, mut views) = ((replica.node.uptime)(), exposed.subscribe());
     exposed.want(arrived);
     let covered = async {
+        let mut least = u64::MAX;
         loop {
-            match exposed.view() {
-                view if arrived <= view.lease_until => return Some(view.fenced),
-                view if view.cut_off => return None,
+            let view = exposed.view();
+            least = least.min(view.needed_by(arrived).unwrap_or(u64::MAX));
+            match () {
+                // A block that is fenced early may never become final.
+                _ if least <= view.decided() => return Some(least),
+                _ if view.cut_off => return None,
                 _ => views.changed().await.ok()?,
             }
         }

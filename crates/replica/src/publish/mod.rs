@@ -11,9 +11,10 @@ mod seal_age;
 pub use findings::Findings;
 
 use crate::{
-    consensus::{PeerHealth, RETAINED_BLOCKS},
+    consensus::{Ballots, PeerHealth, RETAINED_BLOCKS},
     dates::Dates,
-    mempool::Mempool,
+    hooks::VoterHooks,
+    mempool::{Held, Mempool},
     net::{
         bundling::Urgency,
         links::{Channel, Outbox},
@@ -30,15 +31,14 @@ use septet_follower::{
     Chain, Node,
     runtime::{Runtime, Uptime, Watched},
 };
-use septet_ledger::{Block, Signed};
+use septet_ledger::{Rehearsal, Signed, State};
 use septet_protocol::{
     Identity, Peer, Timing,
-    leases::{Fence, Heights, Leases, Message, Run},
+    leases::{EarlyReport, Fence, Heights, Leases, Message, Prospect, Run, Tip},
     publication::{Circumstances, Event, Progress, Publication, Step, Touched},
-    wire::Gossip,
+    wire::{Gossip, Round},
 };
 use septet_server::{Exposed, View};
-use septet_zone::trie::Hash;
 use std::{sync::Arc, time::Duration};
 
 /// Timers are no finer than this.
@@ -75,9 +75,34 @@ impl Freshness {
         });
     }
 
-    /// Rule: every version is fenced, in order, whether it was executed here or fetched.
-    pub fn fence(&self, fence: Fence, touched: Touched) {
-        self.tell(|news| news.events.push(Event::Executed(fence, touched)));
+    /// The log begins at `state`, which is on disk.
+    pub fn begin_at(&self, state: &State) {
+        self.0.with(|news| news.events.push(Event::Executed(tip_at(state), None)));
+    }
+
+    /// The log goes on from `state`, which a peer has sealed.
+    pub fn fetched(&self, state: &State, touched: Touched) {
+        let fence = Some((Fence::fetched(state).into(), touched));
+        self.tell(|news| news.events.push(Event::Executed(tip_at(state), fence)));
+    }
+
+    /// A block that is not final yet would have this `result`. Unless it `may_be_early`, neither it
+    /// nor any block after it is fenced before it is final.
+    pub fn rehearsed(&self, held: &Held, result: &Rehearsal, may_be_early: bool) {
+        let changes = result.changes().filter(|_| may_be_early);
+        let touched = changes.map(|(facts, revision)| (facts.to_vec(), revision.serial));
+        let prospect = Prospect {
+            round: held.round(),
+            digest: held.digest,
+            parent: held.block.parent,
+            fence: touched.as_ref().map(|_| Fence::executed(result.progress(), result.affairs())),
+            may_be_early,
+            is_awaited: touched.is_some() && !held.block.updates.is_empty(),
+        };
+        self.0.with(|news| news.events.push(Event::Rehearsed(prospect.into(), touched)));
+        if may_be_early {
+            self.resume();
+        }
     }
 
     /// The records of all versions up to `height` are signed.
@@ -98,12 +123,26 @@ impl Freshness {
         });
     }
 
-    /// `block` has been executed, and its version given to [`Self::fence`].
-    pub fn executed(&self, block: &Block, digest: Hash) {
+    /// A final block has been executed. The newest `version` is its own if it has a `fence`. One
+    /// without can wait until the next renewal, unless blocks are fenced early.
+    pub fn executed(
+        &self,
+        held: &Held,
+        version: u64,
+        fence: Option<(Box<Fence>, Touched)>,
+        fences_early: bool,
+    ) {
+        let Held { block, digest, .. } = held;
+        let is_urgent = fence.is_some() || fences_early;
         self.0.with(|news| {
-            news.seal_age.executed(block, digest);
+            let tip = Tip { digest: *digest, round: Some(held.round()), version };
+            news.events.push(Event::Executed(tip, fence));
+            news.seal_age.executed(block, *digest);
             news.follows_blocks = true;
         });
+        if is_urgent {
+            self.resume();
+        }
         let holds = |hello: Option<Run>| hello.is_some_and(|hello| block.hellos.contains(&hello));
         let (is_early, greets) = self.0.with(|news| (holds(news.early_hello), holds(news.hello)));
         if is_early || greets {
@@ -143,6 +182,8 @@ pub struct Publisher {
     pub health: Arc<PeerHealth>,
     pub witnessed: Arc<Witnessed>,
     pub findings: Arc<Findings>,
+    pub ballots: Arc<Ballots>,
+    pub hooks: Arc<dyn VoterHooks>,
     pub freshness: Arc<Freshness>,
     pub keyring: Arc<Keyring>,
     pub mempool: Arc<Mempool>,
@@ -163,6 +204,7 @@ type Addressed = (Option<Identity>, Message);
 struct Told {
     fenced: Heights,
     released: Heights,
+    early: (EarlyReport, Round),
 }
 
 impl Publisher {
@@ -192,6 +234,11 @@ impl Publisher {
                 stored_height = version.height();
                 publication.handle(Event::Stored(version), (self.uptime)());
             }
+            for ballot in self.ballots.take() {
+                let is_used = self.node.timing.fences_early();
+                let ballot = if is_used { self.hooks.ballot(ballot) } else { ballot };
+                publication.handle(Event::Ballot(ballot), (self.uptime)());
+            }
             let (is_surrendering, hello) = self.read_news(&mut ctx, publication);
             self.node.timing.follow(publication.leases().timing());
             let now = (self.uptime)();
@@ -217,15 +264,27 @@ impl Publisher {
             let wake_at = publication.next_step_at(now).map_or(renew_at, |at| at.min(renew_at));
             let ask_at = pauses.ask_due_at();
             let wake_at = ask_at.map_or(wake_at, |at| at.clamp(now, wake_at));
+            let ballots = async {
+                match leases.timing().fences_early() {
+                    true => self.ballots.news().await,
+                    false => std::future::pending().await,
+                }
+            };
             select! {
                 _ = pauses.demanded(ask_at) => {},
                 _ = self.freshness.0.until(|news| news.unread) => {},
                 _ = self.chain.stored.after(stored_height) => {},
                 _ = self.outage.news() => {},
+                _ = ballots => {},
                 _ = mailbox.due(!told.released.lower(leases.agreed()).reaches(told.fenced)) => {},
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
-            for (peer, message) in mailbox.take() {
+            // Rule: a grant knows of every block that was executed before its ask came.
+            let mail = mailbox.take();
+            for event in self.freshness.0.with(|news| std::mem::take(&mut news.events)) {
+                publication.handle(event, (self.uptime)());
+            }
+            for (peer, message) in mail {
                 pauses.hear(peer, &message, (self.uptime)());
                 self.receive(publication, peer, message);
             }
@@ -236,7 +295,8 @@ impl Publisher {
     fn renew(&self, publication: &mut Publication, linked: Vec<Identity>, now: Duration) {
         let (Node { site, cluster, timing, .. }, is_saturated) =
             (&*self.node, self.mempool.is_saturated());
-        publication.handle(Event::Renewal { linked, is_saturated }, now);
+        let is_ordering_slow = self.health.are_timeouts_longer();
+        publication.handle(Event::Renewal { linked, is_saturated, is_ordering_slow }, now);
         self.note_silence(publication.leases());
         self.health.note_paces(*site, publication.leases().paces(now), cluster.quorum(), now);
         let stretch = self.findings.round_trips.lock().growth(*site, timing, cluster.faults());
@@ -265,7 +325,7 @@ impl Publisher {
             self.exposed.publish(self.node.hooks.publish(view.clone()));
         }
         self.findings.released.set(publication.released());
-        self.mempool.note_lease(view);
+        self.mempool.note_lease(&publication.lease_of_executed_log());
         if let Some(state) = acknowledged {
             self.mempool.settle_soon(Arc::new(state));
         }
@@ -302,6 +362,7 @@ impl Publisher {
     ) {
         let urgency = match &messages[..] {
             [] => return,
+            [(None, it)] if early_part(it) > told.early => Urgency::Now,
             // Peers that hear what this replica hears have concluded that release themselves.
             [(None, it)] if it.fenced == told.fenced && leases.agreed().reaches(it.released) => {
                 Urgency::Soon
@@ -313,7 +374,8 @@ impl Publisher {
         let disk_is_slow = self.health.own_disk_is_slow();
         let votes_late = self.health.votes_late(self.node.cluster.faults());
         let complete = |(to, message): (Option<_>, Message)| {
-            *told = Told { fenced: message.fenced, released: message.released };
+            let early = early_part(&message).max(told.early);
+            *told = Told { fenced: message.fenced, released: message.released, early };
             let tags = to.zip(message.grant).map(|(to, it)| self.keyring.tag_grant(&to, &it));
             (to, Message { disk_is_slow, votes_late, tags: tags.unwrap_or_default(), ..message })
         };
@@ -376,6 +438,15 @@ impl Publisher {
         let is_peer = |site| site != self.node.site && leases.hears(site);
         self.findings.round_trips.lock().note(leases.round_trips().filter(|it| is_peer(it.0)));
     }
+}
+
+/// What a message says of blocks that are not final. It only grows.
+fn early_part(message: &Message) -> (EarlyReport, Round) {
+    (message.early, message.conditional.as_ref().map(|it| it.round).unwrap_or_default())
+}
+
+fn tip_at(state: &State) -> Tip {
+    Tip { digest: state.progress.digest, round: None, version: state.height() }
 }
 
 fn random(ctx: &mut impl Runtime) -> Run {

@@ -83,6 +83,46 @@ fn only_what_a_fenced_version_changes_waits() {
     assert!(at_once(&View { fences: Fences::everything(), ..behind }, &still(1)).is_none());
 }
 
+/// The block of version 2 was fenced early, and its view has been nullified.
+#[test]
+fn a_query_waits_no_longer_for_a_fence_that_has_ended_under_a_lease() {
+    let (mut wait, mut buffer, ended) = (Wait::new(ARRIVED), [0; 1232], between(1, 1));
+    assert!(step(&between(1, 2), &moving(1), &mut wait, ARRIVED).is_none());
+    // A restarted replica's view, as a mirror may get it.
+    let unleased = View { lease_until: Duration::ZERO, ..ended.clone() };
+    assert!(step(&unleased, &moving(1), &mut wait, ARRIVED).is_none());
+    assert!(ended.ends(&wait, ARRIVED));
+    let response = ended.respond(&moving(1), Transport::Udp, &mut wait, ARRIVED, &mut buffer);
+    let Response::Reply(length) = response else { panic!("{response:?}") };
+    assert_eq!(at_once(&ended, &moving(1)).unwrap(), buffer[..length]);
+}
+
+/// Only version 2 changes what the query reads. The fence of version 3 may stay for long.
+#[test]
+fn a_query_waits_only_for_the_version_that_changes_its_answer() {
+    let others = View { fences: Fences::default().keeping_serial(true), ..between(2, 3) };
+    for query in [moving(1), query(1, "still.quill.", Rtype::DS)] {
+        let mut wait = Wait::new(ARRIVED);
+        assert!(step(&between(1, 3), &query, &mut wait, ARRIVED).is_none());
+        assert!(step(&between(2, 3), &query, &mut wait, ARRIVED).is_none());
+        let unleased = View { lease_until: Duration::ZERO, ..others.clone() };
+        assert!(step(&unleased, &query, &mut wait, ARRIVED).is_none());
+        assert_eq!(step(&others, &query, &mut wait, ARRIVED), at_once(&between(2, 2), &query));
+    }
+}
+
+#[test]
+fn a_query_that_came_before_a_block_can_have_been_published_does_not_wait_for_it() {
+    let spared = |spared_until| View {
+        undecided: Some(septet_server::Undecided { above: 1, spared_until }),
+        ..between(1, 2)
+    };
+    let (mut wait, just_before) = (Wait::new(ARRIVED), ARRIVED - Duration::from_nanos(1));
+    assert!(step(&spared(just_before), &moving(1), &mut wait, ARRIVED).is_none());
+    let reply = step(&spared(ARRIVED), &moving(1), &mut wait, ARRIVED);
+    assert_eq!(reply, at_once(&between(1, 1), &moving(1)));
+}
+
 #[test]
 fn while_the_serial_stays_a_denial_waits_only_for_its_own_facts() {
     let view = View { fences: between(1, 2).fences.keeping_serial(true), ..between(1, 2) };

@@ -43,6 +43,10 @@ pub enum Verb {
     HideFence,
     /// Says that it has released nothing.
     HideRelease,
+    /// Says that it has fenced nothing early, and releases nothing early.
+    HideEarly,
+    /// Says that it has fenced and released every round, and has accepted a block that does not exist.
+    FakeEarly,
     /// Leaves the grant out of a lease message.
     HideGrant,
     /// Leaves all but N updates out of its block.

@@ -26,7 +26,7 @@ use futures::{
 use septet_ledger::{Affairs, Block, Site, update};
 use septet_protocol::{
     Peer,
-    leases::{Heights, Message},
+    leases::{Ceiling, ConditionalRelease, EarlyReport, Heights, Message},
     wire::{BlockMessage, Gossip, Lane, SigningMessage},
 };
 use septet_zone::{Name, Validity};
@@ -284,9 +284,25 @@ fn rewrite(scene: &Scene, verb: Verb, letter: &Letter) -> Option<Letter> {
         Some(Proposal { payload: Digest(block.digest()), parent, ..proposal })
     };
     Some(match verb {
-        Verb::HideFence => letter.saying(&Message { fenced: Heights::both(0), ..lease()? }),
+        Verb::HideFence => {
+            let (fenced, early) = Default::default();
+            letter.saying(&Message { fenced, early, ..lease()? })
+        }
         Verb::HideRelease => {
             letter.saying(&Message { released: Heights::both(0), conditional: None, ..lease()? })
+        }
+        Verb::HideEarly => {
+            let (early, round, lease) = (Default::default(), Default::default(), lease()?);
+            let conditional = lease.conditional.map(|it| ConditionalRelease { round, ..it });
+            letter.saying(&Message { early, conditional, ..lease })
+        }
+        Verb::FakeEarly => {
+            let (lease, round) = (lease()?, Ceiling::MAX.round);
+            let (epoch, view) = lease.early.round;
+            let early =
+                EarlyReport { round, accepted: Some(((epoch, view.saturating_add(1)), [0; 32])) };
+            let release = ConditionalRelease { height: lease.released, round, holders: Vec::new() };
+            letter.saying(&Message { early, conditional: Some(release), ..lease })
         }
         Verb::HideGrant => letter.saying(&Message { grant: None, ..lease()? }),
         Verb::Equivocate | Verb::Orphan => match letter.vote() {

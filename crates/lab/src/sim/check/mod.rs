@@ -1,5 +1,6 @@
 //! One checker for each promise of DESIGN.md, section 1. This module shows them what happens.
 
+mod ballots;
 mod deletion;
 mod durable;
 mod genuine;
@@ -97,6 +98,7 @@ pub struct Checkers {
     genuine: genuine::Genuine,
     pub saved: saved::Saved,
     pub durable: durable::Durable,
+    ballots: ballots::Ballots,
     pub deletions: deletion::Deletions,
     rising: rising::Rising,
     pub secret: secret::Secret,
@@ -112,6 +114,7 @@ impl Checkers {
             genuine: genuine::Genuine::new(cluster, leaves),
             saved,
             durable,
+            ballots: Default::default(),
             deletions,
             rising,
             secret,
@@ -214,6 +217,8 @@ impl Checkers {
                     .at(site, Err(anyhow!("it sends a vote that is not on its disk")))?,
                 Sight::Skips(_) if !process.is_honest() => {}
                 Sight::Skips(leader) => world.meter.borrow_mut().skipped(leader),
+                Sight::Tells(_) if !process.is_honest() => {}
+                Sight::Tells(ballot) => Promise::Saved.at(site, self.ballots.note(ballot))?,
                 Sight::Commits(batch, block) => {
                     Promise::Genuine.at(site, self.genuine.commits(batch))?;
                     block.inspect(|block| self.durable.finalized(block));

@@ -82,6 +82,8 @@ pub struct Arena {
     pub benched: Vec<Site>,
     /// A bug that the search should find.
     pub bug: Option<Bug>,
+    /// How the sites rule out a pause, unless they share a kernel.
+    pub clock: Option<super::Clock>,
 }
 
 /// The claims for the slowest update under any attack.
@@ -141,7 +143,8 @@ impl Arena {
 
     fn plot(&self, choose: impl Fn() -> Option<AttackPlan> + Send + Sync + 'static) -> Plot {
         let (trial, benched) = (self.trial.clone(), self.benched.clone());
-        Plot::Attack(Story { trial, benched, choose: Box::new(choose) })
+        let plot = Plot::Attack(Story { trial, benched, choose: Box::new(choose) });
+        self.clock.into_iter().fold(plot, |plot, clock| Plot::Clocked(plot.into(), clock))
     }
 }
 
