@@ -803,12 +803,32 @@ async fn stand_still(ctx: &Context, replica: &Arc<Replica>) -> Vec<Arc<Replica>>
     peers
 }
 
+fn terms() -> septet_ledger::Terms {
+    Replica::for_test(0).chain.head.get().affairs.terms()
+}
+
+/// After a standstill in view 9: the last view that a lost vote can be in, unless that is of the next term,
+/// and the first views of the next two terms. With rotating leaders they are 10, 10 and 11.
+fn views_after_rejoin() -> [u64; 3] {
+    let (terms, next) = (terms(), terms().next_start(9));
+    [terms.reach(terms.reach(9) + 1), next, terms.next_start(next)]
+}
+
 /// Three sites that have since lost their data, and two hostile ones, were a quorum while two were cut off.
 #[test]
 fn a_replica_does_not_rejoin_behind_its_own_marks() {
-    let cases = [(0, 10, true), (0, 11, false), (1, 1, true), (1, 2, false), (2, 1, false)];
+    let ([last, next_term, _], first) = (views_after_rejoin(), terms().reach(1));
+    let last_in_next = terms().reach(next_term);
+    let in_epoch = [
+        (0, last, true),
+        (0, last + 1, false),
+        (0, last_in_next, true),
+        (0, last_in_next + 1, false),
+    ];
+    let cases =
+        in_epoch.into_iter().chain([(1, first, true), (1, first + 1, false), (2, 1, false)]);
     for ((epoch, view, rejoins), is_with_secrets) in
-        cases.into_iter().flat_map(|case| [(case, true), (case, false)])
+        cases.flat_map(|case| [(case, true), (case, false)])
     {
         with_replica(|ctx, replica, keyring| async move {
             let (peers, mark) =
@@ -867,7 +887,9 @@ fn a_replica_that_has_rejoined_does_not_vote_in_an_epoch_that_may_have_begun_bef
                 let proposal = Proposal::new(round, View::zero(), Digest([1; 32]));
                 Notarize::sign(&scheme.rejoined_in(rejoined), proposal).is_some()
             };
-            assert_eq!([10, 11].map(|view| notarizes(0, None, view)), [false, true]);
+            let [_, next, second] = views_after_rejoin();
+            let views = [10, next, second - 1, second];
+            assert_eq!(views.map(|view| notarizes(0, None, view)), [false, false, false, true]);
             assert_eq!([1, 2].map(|view| notarizes(epoch, anchor, view)), [votes; 2]);
             assert_eq!(notarizes(3, None, 1), votes);
         });
@@ -878,7 +900,8 @@ fn a_replica_that_has_rejoined_does_not_vote_in_an_epoch_that_may_have_begun_bef
 /// votes that it has cast since. Or that peer is hostile, and has kept back a mark of the lost votes.
 #[test]
 fn a_replica_that_has_rejoined_is_convicted_by_a_mark_beyond_its_rejoin() {
-    for (view, is_of_this_run) in [(10, false), (11, true), (11, false)] {
+    let [last, ..] = views_after_rejoin();
+    for (view, is_of_this_run) in [(last, false), (last + 1, true), (last + 1, false)] {
         with_replica(|ctx, replica, keyring| async move {
             let peers = stand_still(&ctx, &replica).await;
             let restore = async {
@@ -888,7 +911,7 @@ fn a_replica_that_has_rejoined_is_convicted_by_a_mark_beyond_its_rejoin() {
                 recollect(&peers[0].gate, sign_mark(mark, run, &replica.gate, keyring.identity()));
             };
             let (failure, ()) = futures::join!(start(&ctx, &replica, &keyring), restore);
-            assert_eq!(failure.is_some_and(|it| it.is::<Unfit>()), view > 10, "view {view}");
+            assert_eq!(failure.is_some_and(|it| it.is::<Unfit>()), view > last, "view {view}");
         });
     }
 }
