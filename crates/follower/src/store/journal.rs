@@ -5,7 +5,8 @@ use super::{
     records::{FROM_DISK, Flaw, Reader, Writer},
 };
 use bytes::Bytes;
-use commonware_runtime::Storage;
+use commonware_runtime::{Handle, Spawner, Storage};
+use futures::FutureExt as _;
 
 /// The segments of one folder, of which only the last is written.
 pub struct Journal<E: Storage> {
@@ -17,6 +18,16 @@ pub struct Journal<E: Storage> {
     /// append, so that no record follows a torn one, and opening a journal writes nothing.
     open: Option<(Writer<E::Blob>, u64)>,
     next_number: u64,
+    /// The task of [`Self::tend`], which gives the next segment if it has made one.
+    chore: Option<Chore<E::Blob>>,
+}
+
+struct Chore<B: Send + 'static>(Handle<anyhow::Result<Option<Writer<B>>>>);
+
+impl<B: Send + 'static> Drop for Chore<B> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 impl<E: Storage> Journal<E> {
@@ -46,7 +57,7 @@ impl<E: Storage> Journal<E> {
         closed: Vec<StoredFile>,
     ) -> Self {
         let next_number = closed.iter().map(|file| file.number.wrapping_add(1)).max().unwrap_or(0);
-        Self { storage, partition, segment_bytes, closed, open: None, next_number }
+        Self { storage, partition, segment_bytes, closed, open: None, next_number, chore: None }
     }
 
     /// The names of the segments that earlier runs left, and that are damaged.
@@ -67,7 +78,7 @@ impl<E: Storage> Journal<E> {
         };
         *height = newest.max(*height);
         writer.append(records.iter().map(|record| &record.1)).await?;
-        if writer.size >= self.segment_bytes {
+        if writer.size >= self.segment_bytes && self.chore.is_none() {
             self.close_segment();
         }
         Ok(())
@@ -81,15 +92,7 @@ impl<E: Storage> Journal<E> {
         }
     }
 
-    /// Drops the closed segments that hold nothing above `height`.
-    pub async fn forget(&mut self, height: u64) -> anyhow::Result<()> {
-        for file in self.disown(height) {
-            prune::unlink(&self.storage, file.partition, file.number).await?;
-        }
-        Ok(())
-    }
-
-    /// As [`Self::forget`], but leaves their removal to the caller.
+    /// Gives up the closed segments that hold nothing above `height`. The caller removes them.
     pub(super) fn disown(&mut self, height: u64) -> Vec<StoredFile> {
         self.closed.extract_if(.., |file| file.height <= height).collect()
     }
@@ -98,5 +101,36 @@ impl<E: Storage> Journal<E> {
     pub fn size_bytes(&self) -> u64 {
         let open_bytes = self.open.as_ref().map_or(0, |(writer, _)| writer.size);
         open_bytes + self.closed.iter().map(|file| file.size).sum::<u64>()
+    }
+}
+
+impl<E: Storage + Spawner> Journal<E> {
+    /// Drops the closed segments that hold nothing above `height`, and makes the next one before the open
+    /// one is full. Those take several flushes, so they go on beside the appends, and fail a later call.
+    pub fn tend(&mut self, height: u64) -> anyhow::Result<()> {
+        if let Some(chore) = &mut self.chore {
+            let Some(outcome) = (&mut chore.0).now_or_never() else { return Ok(()) };
+            self.chore = None;
+            if let Some(next) = outcome?? {
+                self.close_segment();
+                (self.next_number, self.open) = (next.number.wrapping_add(1), Some((next, 0)));
+            }
+        }
+        let is_filling =
+            self.open.as_ref().is_some_and(|it| 4 * it.0.size >= 3 * self.segment_bytes);
+        let (old, partition, number) = (self.disown(height), self.partition, self.next_number);
+        if is_filling || !old.is_empty() {
+            let chore = self.storage.child("tend").spawn(move |storage| async move {
+                for file in old {
+                    prune::unlink(&storage, partition, file.number).await?;
+                }
+                match is_filling {
+                    true => Writer::create(&storage, partition, number).await.map(Some),
+                    false => Ok(None),
+                }
+            });
+            self.chore = Some(Chore(chore));
+        }
+        Ok(())
     }
 }

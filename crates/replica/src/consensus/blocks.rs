@@ -383,7 +383,7 @@ impl Blocks {
                 shelf.certified.retain(|digest| shelf.kept.contains_key(digest));
                 shelf.finalized.retain(|of_epoch, _| *of_epoch >= epoch);
             });
-            journal.forget(needless).await?;
+            journal.tend(needless)?;
         }
     }
 

@@ -102,9 +102,29 @@ fn only_segments_with_nothing_newer_are_forgotten() {
         for height in [1, 2, 9, 3, 4, 5, 6] {
             journal.append(&[record(height)]).await.unwrap();
         }
-        journal.forget(5).await.unwrap();
+        journal.tend(5).unwrap();
+        commonware_runtime::Clock::sleep(&ctx, std::time::Duration::from_secs(1)).await;
         drop(journal);
         assert_eq!(open(&ctx, 50).await.1, [9, 3, 6]);
+    });
+}
+
+#[test]
+fn a_journal_that_is_tended_has_its_next_segment_before_an_append_needs_it() {
+    Runner::default().start(|ctx| async move {
+        let (mut journal, _) = open(&ctx, 1_000).await;
+        let segments = async || super::records::list(&ctx, "j").await.unwrap().len();
+        journal.append(&[record(1)]).await.unwrap();
+        for height in 2..=200 {
+            let before = segments().await;
+            journal.append(&[record(height)]).await.unwrap();
+            assert_eq!(segments().await, before, "the append has made a file");
+            journal.tend(0).unwrap();
+            commonware_runtime::Clock::sleep(&ctx, std::time::Duration::from_millis(5)).await;
+        }
+        assert!(segments().await > 3);
+        drop(journal);
+        assert!(open(&ctx, 1_000).await.1.into_iter().eq(1..=200));
     });
 }
 
