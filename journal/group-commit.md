@@ -11,6 +11,7 @@ A view's proposal waited for the last view's vote to finalize, and a stable lead
 
 1. **The engine does not wait.** Its flush returns at once, and an outlet holds the vote until it is on disk and with the witness. One record takes all that was signed during the last flush, and the witness is written while the journal takes the next.
 2. **Files are replaced without a wait.** A new file takes three flushes, and the next vote used to wait for it. With slow flushes the file that was made ahead was even thrown away as too old. Now the old file stays in use until the new one is ready.
+   The files of blocks are made and removed beside the appends too. That was done last, and its gain by itself was not measured.
 3. **`slow-disk`.** A site reports that when every flush of 3 s took 100 ms or more. It goes by the quickest flush, so a busy machine raises no alert.
 
 The trap is that Simplex counts its own vote as soon as it has sent it. It can then make a certificate with a signature that a power cut would make the site forget.
