@@ -52,7 +52,7 @@ The target of 5 ms for each millisecond is missed.
 With 200 ms at three sites the deadlines decide. Left to the back-off, they cost several honest leaders their terms, and the slowest update took 6,265 ms. So each site says in its heartbeats how long its flushes take,
 and a deadline allows for those of the quickest quorum. Two hostile sites cannot raise that. A flush that is still under way counts too, or the first slow one would cost a term before anybody had measured it.
 The slowest simulated update, with the onset, then took 1,236 ms for two choices of three sites, and 1,667 ms for two that include the leader. With all seven that slow it took 2,437 ms.
-On real processes it took 1,165 ms beside a quick leader, and 2,549 ms in a run with other slow sites.
+On real processes it took 1,165 ms beside a quick leader, and 2,549 ms with three other slow sites. With the files of blocks off that path, and later changes to the pacemaker, those two runs gave 1,242 and 1,377 ms.
 
 ## Why a vote takes two flushes in a row
 
