@@ -109,7 +109,6 @@ impl World {
         let grant = Grant {
             early_floor: Default::default(),
             released: 0,
-            executed: 0,
             to: [to; 16],
             asked_at_us: most,
             held_us: most,

@@ -202,14 +202,15 @@ impl Timing {
     /// Whether blocks may be released before they are final. A query for one of their names then
     /// waits for ordering, and hostile leaders must not be able to make that outlast [`Self::query_wait`].
     ///
-    /// Such a query may come one hop before the release. A second hostile leader's view takes four hops,
-    /// an honest one's three, and signing one. Each hop ends when a site has heard the one farthest from it.
+    /// Such a query may come one hop before the release. Giving the leader up takes five hops, an honest
+    /// leader's block three, and signing one. Only among ten sites does another hostile leader
+    /// [matter](crate::leases::Bystanders). Each hop ends when a site has heard the one farthest from it.
     pub fn releases_early(&self) -> bool {
-        const HOPS: u32 = 9;
         let Some(sites) = self.delays.sites().filter(|_| self.fences_early()) else { return false };
         let reach = |site| (1..=sites).map(|other| self.delays.one_way(other, site)).max();
         let hop = (1..=sites).filter_map(reach).sum::<Duration>() / u32::from(sites);
-        HOPS * hop + 2 * self.renewal + self.pace + 2 * self.slack <= self.query_wait
+        let hops = if sites > 7 { 15 } else { 10 };
+        hops * hop + 2 * self.renewal + self.pace + 2 * self.slack <= self.query_wait
     }
 
     /// Whether site `me` fences a block of `leader` as soon as it has accepted it. It does if a

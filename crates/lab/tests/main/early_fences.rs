@@ -85,7 +85,7 @@ const UNDECIDED: &str = "gang=1,2 updates=40 seconds=5; drop kind=proposal,block
 #[test]
 fn a_block_that_hostile_leaders_leave_undecided_holds_up_only_its_own_names() {
     let [shared, peers] = CLOCKS.map(|clock| under_attack(clock, UNDECIDED));
-    assert!(shared["query_max_ms"].as_u64() > Some(700), "the attack has failed: {shared}");
+    assert!(shared["saved_max_ms"].as_u64() > Some(1_400), "the attack has failed: {shared}");
     // One round trip, and the waits for a renewal at both its ends.
     for figures in [shared, peers] {
         assert!(figures["untouched_query_max_ms"].as_u64() <= Some(328 + 110), "{figures}");

@@ -25,9 +25,10 @@
 //! A fence that stays undecided cannot be taken back, since a site that the holder does not hear may
 //! have published its version. But each grant says how far its grantor has released and executed, and
 //! so may [spare](super::Leases::spared_until) the queries that came before it was asked for. A query
-//! therefore waits for ordering only if an honest site has released its block, and some site does not answer.
+//! therefore waits for ordering only if an honest site has released its block, and one of the block's
+//! [bystanders](super::bystanders) does not answer.
 
-use super::{Fence, Run};
+use super::{Bystanders, Fence, Run, bystanders::Attestations};
 use crate::wire::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::Site;
@@ -46,6 +47,8 @@ pub struct Prospect {
     pub digest: Hash,
     /// The digest of the block before it.
     pub parent: Hash,
+    /// Who must have executed it before it is published early.
+    pub bystanders: Bystanders,
     /// That of its version, if it makes one.
     pub fence: Option<Fence>,
     /// Otherwise it is not fenced before it is final, nor is any block after it.
@@ -84,7 +87,7 @@ pub struct Tip {
     /// Of the last block.
     pub digest: Hash,
     /// Of that block, unless its version was fetched.
-    pub round: Option<Round>,
+    pub round: Option<(Round, Bystanders)>,
     /// The height of the last version.
     pub version: u64,
 }
@@ -151,6 +154,9 @@ pub struct Early {
     released: Reach,
     /// What [`Self::raise`] has last found.
     fences: BTreeMap<Hash, u64>,
+    /// Those of the first version on each fenced branch.
+    pub first_bystanders: BTreeSet<Bystanders>,
+    pub attestations: Attestations,
     /// What that went by. None if anything else has changed since.
     raised_for: Option<(Option<u64>, u64)>,
 }
@@ -187,7 +193,8 @@ impl Early {
         lineage.remove(&tip.digest);
         let passed = fences.into_iter().filter(|(digest, _)| !lineage.contains(digest));
         self.passed = passed.map(|(digest, height)| (digest, height.min(tip.version))).collect();
-        if let Some(round) = tip.round {
+        if let Some((round, bystanders)) = tip.round {
+            self.tip.inspect(|it| self.attestations.add([it.version, tip.version], bystanders));
             insert(&mut self.executed, round, tip.version);
             insert(&mut self.notarized, round, tip.digest);
         }
@@ -202,6 +209,7 @@ impl Early {
             self.passed.retain(|_, version| *version > fenced);
             newest.filter(|it| it.height <= fenced).inspect(|it| self.raise_beyond(it));
             self.fences = self.find_fences();
+            self.first_bystanders = self.find_first_bystanders();
         }
     }
 
@@ -254,6 +262,17 @@ impl Early {
         fences
     }
 
+    fn find_first_bystanders(&self) -> BTreeSet<Bystanders> {
+        let (mut firsts, mut after_a_version) = (BTreeSet::new(), BTreeSet::new());
+        for Block { prospect, .. } in self.blocks.values() {
+            let is_later = after_a_version.contains(&prospect.parent);
+            let is_fenced = self.fences.contains_key(&prospect.digest);
+            firsts.extend((is_fenced && !is_later).then_some(prospect.bystanders));
+            after_a_version.extend((is_fenced || is_later).then_some(prospect.digest));
+        }
+        firsts
+    }
+
     /// The blocks that are fenced, or may yet be.
     pub fn candidates(&self) -> BTreeSet<Hash> {
         self.passed.keys().chain(self.blocks.keys().map(|(_, digest)| digest)).copied().collect()
@@ -295,7 +314,7 @@ impl Early {
     pub fn floor(&self, inherited: Option<Reach>) -> Reach {
         let Reach { round, height } = inherited.unwrap_or(self.released);
         // The log may have gone another way, and have no version of that height for seconds.
-        let passed = self.tip.filter(|tip| tip.round >= Some(round));
+        let passed = self.tip.filter(|tip| tip.round.is_some_and(|it| it.0 >= round));
         Reach { round, height: passed.map_or(height, |tip| tip.version.min(height)) }
     }
 
@@ -310,7 +329,8 @@ impl Early {
     /// The newest version that `round` is known to stand for.
     pub fn height_of(&self, round: Round) -> u64 {
         let is_finalized = |(round, _): &(&Round, &u64)| self.verdicts.get(round) == Some(&true);
-        self.executed.range(..=round).rfind(is_finalized).map_or(0, |(_, version)| *version)
+        let finalized = self.executed.range(..=round).rfind(is_finalized);
+        finalized.map_or(0, |(_, version)| self.attestations.height.min(*version))
     }
 }
 

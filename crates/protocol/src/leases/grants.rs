@@ -36,6 +36,8 @@ struct Ask {
     /// The most that its run has said it has fenced.
     fenced: Heights,
     round: Round,
+    /// How far this replica had released early when the ask came.
+    released: u64,
 }
 
 struct Promise {
@@ -50,10 +52,10 @@ struct Promise {
 
 impl Given {
     /// Rule: messages of two runs may cross, so what one has fenced never counts for the other.
-    pub fn hear(&mut self, message: &Message, now: Duration) {
+    pub fn hear(&mut self, message: &Message, released: u64, now: Duration) {
         let Message { run, fenced, early: EarlyReport { round, .. }, .. } = *message;
         if let Some(at_us) = message.ask {
-            self.ask = Some(Ask { run, at_us, came_at: now, fenced, round });
+            self.ask = Some(Ask { run, at_us, came_at: now, fenced, round, released });
         }
         let of_ask = self.ask.iter_mut().map(|it| (it.run, &mut it.fenced, &mut it.round));
         let of_promises =
@@ -93,8 +95,7 @@ impl Given {
             length_us: length.as_micros() as u64,
             floor,
             early_floor,
-            released: early.released().height,
-            executed: early.executed(),
+            released: ask.released,
         })
     }
 
@@ -133,7 +134,7 @@ pub struct Received {
     latest: Option<Latest>,
     /// Until when the grantor had released nothing that this replica does not know to be final.
     pub not_released: Assurance,
-    /// The same for what it had executed.
+    /// The same for what it had executed and fenced.
     pub not_executed: Assurance,
 }
 
@@ -196,7 +197,7 @@ impl Received {
         let (floor, round_trip) = (grant.floor, now.saturating_sub(asked_at + held));
         self.latest = Some(Latest { came_at: now, floor, round_trip });
         self.not_released.add(grant.released.max(floor.records), asked_at.min(now));
-        self.not_executed.add(grant.executed.max(floor.records), asked_at.min(now));
+        self.not_executed.add(floor.records, asked_at.min(now));
         // The lowest floors stay. A replica that trails would otherwise never reach any.
         if self.unreached.len() >= MAX_UNREACHED {
             self.unreached.pop_last();

@@ -70,8 +70,6 @@ pub struct Grant {
     pub floor: Heights,
     /// The same for the grantor's early releases that did not name the holder.
     pub early_floor: Reach,
-    /// The grantor has released no version above both this and `floor`.
+    /// When the ask came, the grantor had released no version above both this and `floor`.
     pub released: u64,
-    /// The same for what it has executed, and so may have helped to sign.
-    pub executed: u64,
 }

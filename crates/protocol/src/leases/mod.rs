@@ -29,6 +29,7 @@
 //! The *handover* is the version whose roster first names the successor. Heights are those of
 //! finalized versions. Times are on this replica's own monotonic clock.
 
+mod bystanders;
 mod deferred;
 mod early;
 mod fence;
@@ -40,6 +41,7 @@ mod partition;
 mod probation;
 mod urgent;
 
+pub use bystanders::Bystanders;
 pub use early::{Ballot, EarlyReport, Prospect, Reach, Tip};
 pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
@@ -74,6 +76,8 @@ pub struct Leases {
     stretch: Duration,
     /// The newest.
     fence: Fence,
+    /// The height of the first fence with its roster.
+    roster_since: u64,
     deferred: Deferred,
     early: Early,
     haste: Haste,
@@ -166,6 +170,7 @@ impl Leases {
             stretch: Duration::ZERO,
             in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
             named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
+            roster_since: on_disk.height,
             fence: on_disk,
             deferred: Deferred::default(),
             early: Early::default(),
@@ -233,6 +238,9 @@ impl Leases {
             return;
         }
         let before = std::mem::replace(&mut self.fence, fence);
+        if before.roster != self.fence.roster || !self.fence.is_next {
+            self.roster_since = self.fence.height;
+        }
         if before.delays != self.fence.delays {
             self.retime();
         } else if before.roster != self.fence.roster {
@@ -303,14 +311,20 @@ impl Leases {
     pub fn on_ballot(&mut self, ballot: Ballot, now: Duration) {
         if let Ballot::Failed { round, leader, next } = ballot {
             let until = now + self.timing.query_wait;
-            next.into_iter().chain([leader]).for_each(|it| self.probation.begin(it, round, until));
+            for site in next.into_iter().chain([leader]) {
+                self.probation.begin(Some(site), round, until);
+            }
+            let released = self.early.released();
+            if released.height > self.early.executed() {
+                self.probation.begin(None, released.round, until);
+            }
         }
         self.early.note(ballot);
     }
 
     /// A final block has been executed, or a version fetched. Its [fence](Self::fence) may come later.
     pub fn on_executed(&mut self, tip: Tip) {
-        self.probation.on_final(tip.round.unwrap_or_default());
+        self.probation.on_final(tip.round.unwrap_or_default().0);
         self.early.advance(tip);
     }
 
@@ -327,13 +341,41 @@ impl Leases {
     /// No version above the newest [fence](Self::fence) had been published by then, so no early fence
     /// holds up a query that had arrived, once a lease covers it.
     ///
-    /// Rule: a quorum has said so after that time, each of its own releases.
+    /// Rule: after that time a quorum has said that it has released none, or all [bystanders] of the
+    /// first such version that they have not executed it.
     pub fn spared_until(&self) -> Duration {
-        self.said_by(self.quorum, |it| it.not_released.until).max(self.unanimous_until())
+        let by = |bystanders: &Bystanders| {
+            let is_among = |identity: &Identity| {
+                self.peers.get(identity).is_some_and(|peer| bystanders.have(peer.site))
+            };
+            let time: fn(&Received) -> Duration = |it| it.not_executed.until;
+            let count = bystanders.count(self.fence.roster.len()).max(self.quorum);
+            kth_greatest(self.grantors_among(is_among, time).map(time), count)
+        };
+        // Otherwise the first such version has been executed here, and is not among the blocks.
+        let is_first_known = self.early.executed() <= self.fence.height;
+        let firsts = self.early.first_bystanders.iter().filter(|_| is_first_known);
+        let unexecuted = firsts.map(by).min().unwrap_or_default();
+        let unreleased = self.said_by(self.quorum, |it| it.not_released.until);
+        unreleased.max(unexecuted).max(self.unanimous_until())
     }
 
-    /// Rule: a version is signed only after an honest site has executed it. So if *all* sites have said
-    /// after a query's arrival that they have executed no more than is fenced here, it needs no lease.
+    /// Rule: only the roster under which a version was executed attests to it, since holders ask that.
+    fn note_attestations(&mut self) {
+        let is_attested = |version, bystanders: Bystanders| {
+            let in_force = self.fence.roster.iter().filter_map(|it| self.peers.get(it));
+            // One that has given its leases back says that it has fenced everything.
+            let has_executed = |peer: &&PeerState| {
+                bystanders.have(peer.site) && (version..u64::MAX).contains(&peer.report.1.records)
+            };
+            (self.roster_since + 1..=self.fence.height).contains(&version)
+                && in_force.filter(has_executed).count() >= self.quorum.div_ceil(2)
+        };
+        self.early.attestations.advance(self.agreed.records, is_attested);
+    }
+
+    /// All sites include the bystanders of any block. So a query that had arrived by then needs neither
+    /// an early fence nor an early floor.
     fn unanimous_until(&self) -> Duration {
         self.said_by(self.fence.roster.len().max(self.quorum), |it| it.not_executed.until)
     }
@@ -393,7 +435,8 @@ impl Leases {
         let fenced = peer.given.limit().into_iter().fold(peer.report.1, Heights::lower);
         let allowance = self.timing.fence_allowance(self.me.site, peer.site) + self.stretch;
         peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
-        let is_trusted = !(peer.lateness.is_excessive() || self.probation.has(peer.site, now));
+        let is_on_probation = self.probation.has(peer.site, 2 * self.timing.delay, now);
+        let is_trusted = !(is_on_probation || peer.lateness.is_excessive());
         let length = if is_trusted { lease + self.stretch } else { Duration::ZERO };
         // A near holder's lease is short, and would end before far sites' signature shares came.
         let patience = self.timing.longest_lease().saturating_sub(lease);
@@ -415,7 +458,7 @@ impl Leases {
         (peer.report, peer.round) = ((message.run, message.fenced), message.early.round);
         peer.acceptances.note(message.run, message.early);
         (peer.disk_is_slow, peer.votes_late) = (message.disk_is_slow, message.votes_late);
-        peer.given.hear(&message, now);
+        peer.given.hear(&message, self.early.released().height, now);
         if message.conditional.is_some() {
             peer.conditional = message.conditional;
         }
@@ -443,11 +486,12 @@ impl Leases {
         if self.haste == Haste::Release && self.is_in_force() && self.may_release(now) {
             self.early.release(self.ceiling.round);
         }
-        // Its own early release counts as a peer's does.
-        if self.releasable_round() != Round::default() {
+        // Its own release may go by early reports, as a peer's does.
+        if self.early.report() != EarlyReport::default() {
             let conditional = self.conditional_release(now);
             self.receive(self.me, Message { conditional, ..self.status() }, now);
         }
+        self.note_attestations();
         self.apply_conditional_releases();
         self.count_releases();
         // Rule: release a version when every holder has fenced it, or its grant has run out.
@@ -465,7 +509,7 @@ impl Leases {
         self.tell_news(now);
     }
 
-    /// Between early fences that is one message for each block, and two from a remote site.
+    /// Between early fences that is two messages for each block, and three from a remote site.
     fn tell_news(&mut self, now: Duration) {
         let (status, released) = (self.status(), self.early.released().round);
         let news = ((status.fenced, status.released), (status.early, released));
@@ -479,7 +523,8 @@ impl Leases {
         let may_wait = !self.early.fences().is_empty()
             && is_round_covered
             && (report.accepted <= told_report.accepted && released == self.told_early.1)
-            && (self.told == news.0 || self.agreed.reaches(status.fenced));
+            && self.told.0 == status.fenced
+            && (self.told.1 == status.released || self.agreed.reaches(status.released));
         if !may_wait || *self.tell_at.get_or_insert(now + MAX_NEWS_DELAY) <= now {
             ((self.told, self.told_early), self.tell_at) = (news, None);
             let conditional = self.conditional_release(now);
@@ -578,12 +623,22 @@ impl Leases {
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
     /// incarnation of each site. Of a moving site's two machines, the one that grants less counts.
     fn grantors_by(&self, time: fn(&Received) -> Duration) -> impl Iterator<Item = &Received> {
+        self.grantors_among(|_| true, time)
+    }
+
+    fn grantors_among(
+        &self,
+        is_among: impl Fn(&Identity) -> bool,
+        time: fn(&Received) -> Duration,
+    ) -> impl Iterator<Item = &Received> {
         let of = |identity: &Identity| Some(&self.peers.get(identity)?.received);
-        self.fence.roster.iter().filter_map(move |identity| match &self.fence.moving {
-            Some([old, new]) if old == identity => {
-                Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| time(it)))
+        self.fence.roster.iter().filter(move |it| is_among(it)).filter_map(move |identity| {
+            match &self.fence.moving {
+                Some([old, new]) if old == identity => {
+                    Some(std::cmp::min_by_key(of(old)?, of(new)?, |it| time(it)))
+                }
+                _ => of(identity),
             }
-            _ => of(identity),
         })
     }
 

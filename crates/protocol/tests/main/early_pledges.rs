@@ -56,7 +56,7 @@ fn start(alone_at: Duration) -> Leases {
     let (me, timing) = (Peer { site: 1, identity: [1; 32] }, Timing::new(&Default::default()));
     let mut leases = Leases::new(me, [1; 16], 5, timing, fence(0));
     leases.on_alone(alone_at);
-    leases.on_executed(Tip { digest: [0; 32], round: Some((0, 0)), version: 0 });
+    leases.on_executed(Tip { digest: [0; 32], round: Some(Default::default()), version: 0 });
     leases
 }
 
@@ -86,6 +86,7 @@ impl Site {
                     digest,
                     parent,
                     fence,
+                    bystanders: Default::default(),
                     may_be_early: true,
                     is_awaited: true,
                 });

@@ -83,9 +83,8 @@ fn lease_messages_are_pinned() {
         floor,
         early_floor,
         released: 43,
-        executed: 44,
     };
-    pin(grant, "6*16 7:8 8:8 9:8 41:8 40:8 2:8 3:8 42:8 43:8 44:8");
+    pin(grant, "6*16 7:8 8:8 9:8 41:8 40:8 2:8 3:8 42:8 43:8");
     let holders = vec![([2; 32], [3; 16])];
     let message = Message {
         run: [5; 16],

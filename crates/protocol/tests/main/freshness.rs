@@ -137,8 +137,6 @@ struct World {
     early_versions: u64,
     /// Times that a query was spared an early fence.
     spared_answers: u64,
-    /// An honest site has helped to sign each version up to this. It limits only worlds with early fences.
-    signed: u64,
 }
 
 type Replicas = [Option<Replica>; PLACES];
@@ -168,7 +166,6 @@ impl World {
             early_releases: 0,
             early_versions: 0,
             spared_answers: 0,
-            signed: if seed >= EARLY { 0 } else { u64::MAX },
         };
         let mut replicas = Replicas::default();
         for (place, site) in replicas.iter_mut().zip(1..=HONEST as u8) {
@@ -413,7 +410,7 @@ impl World {
         let alone = self.is(Mutant::NoReleaseQuorum);
         let agreed = if alone { Heights::both(replica.released) } else { replica.leases.agreed() };
         if self.unsigned_until[who] < self.now {
-            replica.exposed = replica.exposed.max(agreed.records.min(self.signed));
+            replica.exposed = replica.exposed.max(agreed.records);
             replica.leases.on_published(replica.exposed);
         }
         self.early_versions += u64::from(replica.exposed > self.exposed.max(replica.released));
@@ -439,7 +436,7 @@ impl World {
     /// that replaced them is published.
     fn lie(&self, replica: &mut Replica, clock: Duration) {
         let grant = Grant { to: replica.run, asked_at_us: u64::MAX, ..Grant::default() };
-        let (fenced, released) = (Heights::MAX, Heights::MAX);
+        let (fenced, released) = (Heights::both(u64::MAX - 1), Heights::MAX);
         let lie = Message { fenced, released, grant: Some(grant), ..Message::default() };
         let in_force = self.rosters[self.exposed.min(replica.fenced) as usize];
         let stolen = |site: u8| Some(peer(site, in_force[usize::from(site) - 1].checked_sub(1)?));
@@ -472,7 +469,7 @@ impl World {
             }
             holders.truncate(holders.len() - usize::from(self.is(Mutant::ConditionOmitsAHolder)));
         }
-        self.spoil_rounds(from, &mut message);
+        self.spoil_rounds(&mut message);
         let is_for = |place: &usize| to.map_or(*place != who, |to| place_of(&to) == *place);
         for place in (0..PLACES).filter(is_for) {
             if self.dice.random_bool(0.98) {

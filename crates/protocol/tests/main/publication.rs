@@ -3,7 +3,10 @@
 use septet_ledger::{Delays, OrderedDelays, Settings, Site, testing::Log};
 use septet_protocol::{
     Peer, Timing,
-    leases::{Ballot, Fence, Grant, Heights, Leases, Message, Prospect, Tip},
+    leases::{
+        Ballot, Bystanders, ConditionalRelease, Fence, Grant, Heights, Leases, Message, Prospect,
+        Tip,
+    },
     publication::{Circumstances, Event, Progress, Publication, Touched},
 };
 use septet_server::View;
@@ -31,6 +34,10 @@ fn map() -> Delays {
 
 fn fact(block: u64) -> Fact {
     Fact::Records(nsec3::hash(&block.to_be_bytes()))
+}
+
+fn bystanders() -> Bystanders {
+    Bystanders::all_but([6, 7])
 }
 
 fn digest(block: u64) -> [u8; 32] {
@@ -92,7 +99,11 @@ impl Replica {
     }
 
     fn tip(&self, block: u64) -> Tip {
-        Tip { digest: digest(block), round: Some((0, block)), version: self.base.height + block }
+        Tip {
+            digest: digest(block),
+            round: Some(((0, block), bystanders())),
+            version: self.base.height + block,
+        }
     }
 
     fn fence(&self, block: u64) -> Fence {
@@ -107,7 +118,9 @@ impl Replica {
     fn vote_for(&mut self, block: u64, facts: Vec<Fact>, change: impl Fn(&mut Prospect)) {
         let (round, parent, fence) = ((0, block), digest(block - 1), Some(self.fence(block)));
         let (digest, may_be_early, is_awaited) = (digest(block), true, true);
-        let mut prospect = Prospect { round, digest, parent, fence, may_be_early, is_awaited };
+        let bystanders = bystanders();
+        let mut prospect =
+            Prospect { round, digest, parent, bystanders, fence, may_be_early, is_awaited };
         change(&mut prospect);
         self.take(Event::Rehearsed(prospect.into(), self.touched(facts)));
         self.take(Event::Ballot(Ballot::Certified(round, digest)));
@@ -204,9 +217,13 @@ fn a_block_is_not_released_early_while_timeouts_are_long_nor_fenced_early_among_
     assert_eq!(replica.told(), (0, 0));
 }
 
-/// How many blocks a query needs once so many `sites` have answered a later ask, this one included.
-/// All have released the block early, or none has. The last may have executed it.
-fn needs_after_answers(sites: Site, are_released: bool, is_executed: bool) -> [Option<u64>; 2] {
+/// How many blocks a query needs, with each clock, once these `sites` and this one have answered a later
+/// ask. All have released the block early, or none has. The last may have executed it.
+fn needs_after(
+    sites: RangeInclusive<Site>,
+    are_released: bool,
+    is_executed: bool,
+) -> [Option<u64>; 2] {
     [false, true].map(|may_be_paused| {
         let mut replica = Replica::new(map(), may_be_paused);
         replica.renew(!are_released);
@@ -214,22 +231,42 @@ fn needs_after_answers(sites: Site, are_released: bool, is_executed: bool) -> [O
         let (arrived, height) = (replica.now + MS, replica.base.height + 1);
         replica.now += 2 * MS;
         replica.renew(!are_released);
-        let released = if are_released { height } else { 0 };
-        replica.hear(1..=sites - 1, |it| it.released = released);
-        let executed = if is_executed { height } else { 0 };
-        replica.hear(sites..=sites, |it| (it.released, it.executed) = (released, executed));
+        let (released, last) = (if are_released { height } else { 0 }, *sites.end());
+        replica.hear(*sites.start()..=last - 1, |it| it.released = released);
+        let floor = Heights::both(height - u64::from(!is_executed));
+        replica.hear(last..=last, |it| (it.released, it.floor) = (released, floor));
         assert_ne!(replica.needs(replica.now + MS), Some(0), "a later query is spared too");
         replica.needs(arrived)
     })
 }
 
 #[test]
-fn a_query_is_spared_a_block_that_five_sites_have_not_released_or_that_no_site_has_executed() {
-    assert_eq!(needs_after_answers(4, false, false), [Some(1), None]);
-    assert_eq!(needs_after_answers(5, false, true), [Some(0); 2]);
-    assert_eq!(needs_after_answers(6, true, false), [Some(1); 2]);
-    assert_eq!(needs_after_answers(7, true, true), [Some(1); 2]);
-    assert_eq!(needs_after_answers(7, true, false), [Some(0); 2]);
+fn a_query_is_spared_a_block_that_five_sites_have_not_released_or_that_no_bystander_has_executed() {
+    assert_eq!(needs_after(3..=5, false, false), [Some(1), None]);
+    assert_eq!(needs_after(3..=6, false, false), [Some(0); 2]);
+    assert_eq!(needs_after(3..=7, true, false), [Some(1); 2]);
+    assert_eq!(needs_after(1..=5, true, true), [Some(1), None]);
+    assert_eq!(needs_after(1..=5, true, false), [Some(0); 2]);
+}
+
+/// All peers have released the block early. This replica is one of its bystanders.
+#[test]
+fn a_version_is_released_early_only_once_three_bystanders_have_executed_it() {
+    let mut replica = Replica::new(map(), false);
+    replica.vote_for(1, vec![fact(1)], |_| {});
+    replica.execute(1, vec![fact(1)]);
+    let (before, height) = (replica.base.height, replica.base.height + 1);
+    let release =
+        ConditionalRelease { height: Heights::both(before), round: (0, 1), holders: vec![] };
+    let reports = [(1, before), (3, u64::MAX), (6, height), (7, height), (4, height), (5, height)];
+    let released = reports.map(|(site, fenced)| {
+        let from = Peer { site, identity: replica.base.roster[usize::from(site) - 1] };
+        let (fenced, conditional) = (Heights::both(fenced), Some(release.clone()));
+        let message = Message { fenced, conditional, ..Message::default() };
+        replica.take(Event::Received(from, message.into()));
+        replica.publication.released() - before
+    });
+    assert_eq!(released, [0, 0, 0, 0, 0, 1]);
 }
 
 #[test]
@@ -251,10 +288,17 @@ fn a_failed_leader_and_the_next_have_no_lease_until_a_later_block_is_final() {
     assert_eq!(without_lease(&mut replica), [5]);
     replica.now += replica.publication.leases().timing().query_wait;
     assert_eq!(without_lease(&mut replica), []);
+
+    let mut replica = Replica::new(map(), false);
+    replica.vote_for(1, vec![fact(1)], |_| {});
+    replica.take(Event::Ballot(Ballot::Failed { round: (0, 1), leader: 5, next: None }));
+    assert_eq!(without_lease(&mut replica), [5]);
+    replica.now += 2 * map().longest();
+    assert_eq!(without_lease(&mut replica), [1, 3, 4, 5, 6, 7], "queries wait for its release");
 }
 
 #[test]
-fn a_steady_flow_of_blocks_takes_one_message_for_each() {
+fn a_steady_flow_of_blocks_takes_two_messages_for_each() {
     let mut replica = Replica::new(map(), false);
     for block in 1..=60 {
         replica.now += 12 * MS;
@@ -269,5 +313,5 @@ fn a_steady_flow_of_blocks_takes_one_message_for_each() {
             replica.execute(earlier, vec![fact(earlier)]);
         }
     }
-    assert_eq!((replica.broadcasts.len(), replica.told()), (60, (60, 60)));
+    assert_eq!((replica.broadcasts.len(), replica.told()), (60 + 20, (60, 60)));
 }

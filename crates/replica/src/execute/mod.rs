@@ -212,7 +212,8 @@ impl<E: Runtime> Pipeline<E> {
         let may_be_early = self.stages.node.timing.fences_early()
             && (block.epoch, before)
                 == (result.progress().epoch, (result.progress().level, result.serial()));
-        self.stages.freshness.rehearsed(&held, &result, may_be_early);
+        let faults = self.stages.node.cluster.faults();
+        self.stages.freshness.rehearsed(&held, &result, may_be_early, faults);
         // A new share is derived only once the block that ends its resharing is final.
         if let Some((messages, period, roster)) = result.to_sign()
             && self.ledger.affairs().period.as_ref().is_some_and(|it| it.number == period.number)
@@ -273,7 +274,7 @@ impl<E: Runtime> Pipeline<E> {
             let fence = Fence::executed(self.ledger.progress(), self.ledger.affairs());
             (fence.into(), Some((executed.zone.touched().to_vec(), executed.serial())))
         });
-        freshness.executed(held, version, fence, node.timing.fences_early());
+        freshness.executed(node, (held, self.ledger.affairs()), version, fence);
         mempool.executed(held, executed.as_ref());
         tip.head.update(|head| {
             head.progress = *self.ledger.progress();

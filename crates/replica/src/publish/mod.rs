@@ -31,10 +31,10 @@ use septet_follower::{
     Chain, Node,
     runtime::{Runtime, Uptime, Watched},
 };
-use septet_ledger::{Rehearsal, Signed, State};
+use septet_ledger::{Affairs, Rehearsal, Signed, State};
 use septet_protocol::{
     Identity, Peer, Timing,
-    leases::{EarlyReport, Fence, Heights, Leases, Message, Prospect, Run, Tip},
+    leases::{Bystanders, EarlyReport, Fence, Heights, Leases, Message, Prospect, Run, Tip},
     publication::{Circumstances, Event, Progress, Publication, Step, Touched},
     wire::{Gossip, Round},
 };
@@ -88,13 +88,14 @@ impl Freshness {
 
     /// A block that is not final yet would have this `result`. Unless it `may_be_early`, neither it
     /// nor any block after it is fenced before it is final.
-    pub fn rehearsed(&self, held: &Held, result: &Rehearsal, may_be_early: bool) {
+    pub fn rehearsed(&self, held: &Held, result: &Rehearsal, may_be_early: bool, faults: usize) {
         let changes = result.changes().filter(|_| may_be_early);
         let touched = changes.map(|(facts, revision)| (facts.to_vec(), revision.serial));
         let prospect = Prospect {
             round: held.round(),
             digest: held.digest,
             parent: held.block.parent,
+            bystanders: bystanders(held, result.affairs(), faults),
             fence: touched.as_ref().map(|_| Fence::executed(result.progress(), result.affairs())),
             may_be_early,
             is_awaited: touched.is_some() && !held.block.updates.is_empty(),
@@ -127,15 +128,16 @@ impl Freshness {
     /// without can wait until the next renewal, unless blocks are fenced early.
     pub fn executed(
         &self,
-        held: &Held,
+        node: &Node,
+        (held, affairs): (&Held, &Affairs),
         version: u64,
         fence: Option<(Box<Fence>, Touched)>,
-        fences_early: bool,
     ) {
         let Held { block, digest, .. } = held;
-        let is_urgent = fence.is_some() || fences_early;
+        let is_urgent = fence.is_some() || node.timing.fences_early();
+        let round = Some((held.round(), bystanders(held, affairs, node.cluster.faults())));
         self.0.with(|news| {
-            let tip = Tip { digest: *digest, round: Some(held.round()), version };
+            let tip = Tip { digest: *digest, round, version };
             news.events.push(Event::Executed(tip, fence));
             news.seal_age.executed(block, *digest);
             news.follows_blocks = true;
@@ -279,12 +281,7 @@ impl Publisher {
                 _ = mailbox.due(!told.released.lower(leases.agreed()).reaches(told.fenced)) => {},
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
-            // Rule: a grant knows of every block that was executed before its ask came.
-            let mail = mailbox.take();
-            for event in self.freshness.0.with(|news| std::mem::take(&mut news.events)) {
-                publication.handle(event, (self.uptime)());
-            }
-            for (peer, message) in mail {
+            for (peer, message) in mailbox.take() {
                 pauses.hear(peer, &message, (self.uptime)());
                 self.receive(publication, peer, message);
             }
@@ -443,6 +440,11 @@ impl Publisher {
 /// What a message says of blocks that are not final. It only grows.
 fn early_part(message: &Message) -> (EarlyReport, Round) {
     (message.early, message.conditional.as_ref().map(|it| it.round).unwrap_or_default())
+}
+
+/// `affairs` are those after the block.
+fn bystanders(held: &Held, affairs: &Affairs, faults: usize) -> Bystanders {
+    Bystanders::of(held.block.view, (&affairs.schedule, affairs.terms()), faults)
 }
 
 fn tip_at(state: &State) -> Tip {

@@ -4,7 +4,7 @@
 //! for good, and its leader may propose two blocks. Each replica learns of all that in any order.
 
 use super::*;
-use septet_protocol::leases::{Ballot, Haste, Prospect, Tip};
+use septet_protocol::leases::{Ballot, Bystanders, Haste, Prospect, Tip};
 
 /// With so many blocks beyond the last final one, new ones come more slowly.
 const MAX_OPEN: u64 = 6;
@@ -23,8 +23,8 @@ pub enum Mutant {
     EarlyFloorHasNoHeight,
     EarlyReleaseNamesNobody,
     GrantHidesEarlyRelease,
-    GrantHidesExecution,
-    AllButOneAreUnanimous,
+    AnyThreeAttest,
+    HolderAsksTheNextBystanders,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,6 +78,11 @@ impl Knowledge {
     pub fn new(executed: u64, first_new: usize) -> Self {
         Self { executed, first_new, nullified: Vec::new() }
     }
+}
+
+/// Site 1, which learns of hidden finalizations, is a bystander in every other view.
+fn bystanders(view: u64) -> Bystanders {
+    Bystanders::all_but(if view.is_multiple_of(2) { [1, 2] } else { [3, 6] })
 }
 
 fn digest(place: usize) -> [u8; 32] {
@@ -157,17 +162,23 @@ impl World {
     /// The replica may execute or fetch `count` versions, may fence them, and hears of some rounds.
     pub(super) fn learn(&mut self, replica: &mut Replica, count: u64, clock: Duration) {
         let height = (replica.knowledge.executed + count).min(self.touched.len() as u64 - 1);
-        // For every other second, hostile leaders show their finalizations to site 1 alone, which puts its fences off.
+        // For every other second, hostile leaders show their finalizations to site 1 alone.
         let is_hidden = self.now.as_secs() % 2 == 1;
         let [executes, fences] = match (is_hidden, replica.me.site) {
             (false, _) => [0.4, 0.6],
-            (true, 1) => [0.9, 0.05],
+            (true, 1) => [0.9, 0.9],
             (true, _) => [0.0, 0.6],
         };
         if height > replica.knowledge.executed && self.dice.random_bool(executes) {
             let block = self.final_at(height);
             let is_next = height == replica.knowledge.executed + 1;
-            let round = is_next.then_some((0, self.proposals[block].view));
+            let view = self.proposals[block].view;
+            let attesters = if self.has(Mutant::AnyThreeAttest) {
+                Bystanders::default()
+            } else {
+                bystanders(view)
+            };
+            let round = is_next.then_some(((0, view), attesters));
             let version = if self.has(Mutant::TipNeedNotBeFenced) && !is_next {
                 replica.fenced
             } else {
@@ -175,12 +186,6 @@ impl World {
             };
             replica.leases.on_executed(Tip { digest: digest(block), round, version });
             replica.knowledge.executed = height;
-        }
-        let Peer { site, identity } = replica.me;
-        while self.signed < replica.knowledge.executed
-            && self.rosters[self.signed as usize][usize::from(site) - 1] == identity[1]
-        {
-            self.signed += 1;
         }
         if self.dice.random_bool(0.02) {
             let all = [Haste::None, Haste::Fence, Haste::Release, Haste::Release, Haste::Release];
@@ -204,6 +209,8 @@ impl World {
         let proposal @ Proposal { view, parent, height, fate, .. } = self.proposals[block];
         let (round, leases) = ((0, view), &mut replica.leases);
         let fence = Some(self.fence_under(proposal.roster, replica.me, height, true));
+        let bystanders =
+            bystanders(view + u64::from(self.has(Mutant::HolderAsksTheNextBystanders)));
         let (own, parent) = (digest(block), digest(parent));
         // A replica that has been sent a rival has not been sent the other block, until that is notarized.
         let is_misled = self.proposals[block - 1].fate == Fate::Rival && self.dice.random_bool(0.8);
@@ -213,6 +220,7 @@ impl World {
                 digest: own,
                 parent,
                 fence,
+                bystanders,
                 may_be_early: true,
                 is_awaited: true,
             });
@@ -259,7 +267,7 @@ impl World {
         needs
     }
 
-    pub(super) fn spoil_rounds(&self, from: Peer, message: &mut Message) {
+    pub(super) fn spoil_rounds(&self, message: &mut Message) {
         let Some(super::Mutant::Early(mutant)) = self.mutant else { return };
         let Message { early, grant, conditional, .. } = message;
         match (mutant, &mut early.accepted, grant, conditional) {
@@ -274,10 +282,6 @@ impl World {
                 (release.height, release.holders) = Default::default();
             }
             (Mutant::GrantHidesEarlyRelease, _, Some(grant), _) => grant.released = 0,
-            (Mutant::GrantHidesExecution, _, Some(grant), _) => grant.executed = 0,
-            (Mutant::AllButOneAreUnanimous, _, Some(grant), _) if from.site == 1 => {
-                grant.executed = 0
-            }
             _ => {}
         }
     }
@@ -305,11 +309,15 @@ fn every_clause_for_early_fences_is_needed() {
         NoEarlyHold, AcceptedCountsAsNotarized, AnyBlockOfTheViewCounts, AncestorCountsAsFinalized,
         FenceEndsWithoutNullification, NullifiedAncestorIsNotFenced, FenceEndsAtExecution,
         TipNeedNotBeFenced, NoEarlyFloor, EarlyFloorHasNoHeight,
-        EarlyReleaseNamesNobody, GrantHidesEarlyRelease, GrantHidesExecution, AllButOneAreUnanimous,
+        EarlyReleaseNamesNobody, GrantHidesEarlyRelease,
+        AnyThreeAttest, HolderAsksTheNextBystanders,
     ];
     let is_stale =
         |seed, mutant| World::play(seed, Some(super::Mutant::Early(mutant))).stale_answers > 0;
-    let caught = mutants.map(|mutant| (mutant, (0..500).find(|n| is_stale(EARLY + n, mutant))));
+    let catch = |mutant| (mutant, (0..300).find(|n| is_stale(EARLY + n, mutant)));
+    let caught = std::thread::scope(|scope| {
+        mutants.map(|mutant| scope.spawn(move || catch(mutant))).map(|it| it.join().unwrap())
+    });
     println!("caught at these seeds: {caught:?}");
     assert!(caught.iter().all(|(_, seed)| seed.is_some()), "{caught:?}");
 }
