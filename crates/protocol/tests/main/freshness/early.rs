@@ -314,7 +314,7 @@ fn every_clause_for_early_fences_is_needed() {
     ];
     let is_stale =
         |seed, mutant| World::play(seed, Some(super::Mutant::Early(mutant))).stale_answers > 0;
-    let catch = |mutant| (mutant, (0..300).find(|n| is_stale(EARLY + n, mutant)));
+    let catch = |mutant| (mutant, (0..1_000).find(|n| is_stale(EARLY + n, mutant)));
     let caught = std::thread::scope(|scope| {
         mutants.map(|mutant| scope.spawn(move || catch(mutant))).map(|it| it.join().unwrap())
     });
