@@ -12,6 +12,7 @@ mod log;
 mod peer;
 mod query;
 mod receipt;
+mod segment;
 mod signing;
 mod simd;
 mod update;
@@ -41,6 +42,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "preview", run: log::previews, seeds: log::preview_seeds },
     Target { name: "peer", run: peer::message, seeds: peer::message_seeds },
     Target { name: "chunk", run: peer::chunk, seeds: peer::chunk_seeds },
+    Target { name: "segment", run: segment::run, seeds: segment::seeds },
     Target { name: "signing", run: signing::run, seeds: signing::seeds },
     Target { name: "simd", run: simd::run, seeds: simd::seeds },
     Target { name: "dealing", run: dealing::run, seeds: dealing::seeds },

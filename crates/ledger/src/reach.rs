@@ -42,7 +42,9 @@ impl State {
         let (origin, roster) = (&cluster.origin, &self.affairs.roster);
         let (books, (mentioned, servers, leaves)) =
             (Overlay::new(self.books.clone()), Default::default());
-        let mut reach = Reach { origin, zone: &self.zone, books, mentioned, servers, leaves };
+        // What is unpacked for it goes with this clone.
+        let zone = self.zone.clone();
+        let mut reach = Reach { origin, zone: &zone, books, mentioned, servers, leaves };
         if self.affairs.keys.as_ref().is_some_and(|keys| keys.is_rolling()) {
             reach.add_keys();
         }

@@ -84,9 +84,9 @@ fn time_steps(level: &View, fenced: &View) {
 
     compare(&[
         ("answer with no check", &|i, out| {
-            let query = parse(i);
+            let (query, leaves) = (parse(i), snapshot.leaves());
             let mut reply = Reply::new(&query, Transport::Tcp, out);
-            snapshot.answer(&mut reply);
+            snapshot.answerer().answer(&leaves, &mut reply);
             reply.finish()
         }),
         ("answer with no fences", &|i, out| respond(level, &queries[i], out)),

@@ -24,10 +24,12 @@ use std::time::Duration;
 
 use domain::base::Header;
 use domain::base::iana::{ExtendedErrorCode, OptRcode, Rcode, Rtype};
-use septet_zone::answer::{Kind, Leaves, Query, Reply, Shows, TCP_REPLY_BYTES, Transport};
+use septet_zone::answer::{
+    Kind, Leaves, Query, QueryLeaves, Reply, Shows, TCP_REPLY_BYTES, Transport,
+};
 use septet_zone::proof::{Attestation, Body, OUTAGE_WITHOUT_SERIAL, Reading, Wants};
 use septet_zone::trie::Key;
-use septet_zone::{Fact, SignedSerial, Snapshot};
+use septet_zone::{Fact, SignedSerial};
 
 use crate::{Denials, Fences, Outage, Served, Verdict, View};
 
@@ -411,7 +413,7 @@ impl<'a> Out<'a> {
         if let Some(ask) = self.query.ask() {
             return self.evidence(from, ask.wants, fences, mark);
         }
-        let leaves = Watched { snapshot: &from.snapshot, fences, fenced: Cell::new(None) };
+        let leaves = Watched { leaves: from.snapshot.leaves(), fences, fenced: Cell::new(None) };
         let mut reply = self.reply(mark);
         if mark == Mark::Unsent
             || (mark == Mark::None && fences.is_some_and(Fences::contains_serial))
@@ -431,8 +433,8 @@ impl<'a> Out<'a> {
         fences: Option<&Fences>,
         mark: Mark,
     ) -> Answer {
-        let snapshot = &from.snapshot;
-        let reading = Reading::of(snapshot.answerer(), snapshot, self.query);
+        let (snapshot, leaves) = (&from.snapshot, from.snapshot.leaves());
+        let reading = Reading::of(&leaves, self.query);
         let Some(reading) = reading.filter(|_| snapshot.seal().claim.whole) else {
             let length = self.fail(OptRcode::SERVFAIL, None);
             return Answer { length, fenced: None, shows: Shows::Leaves };
@@ -450,7 +452,7 @@ impl<'a> Out<'a> {
         };
         // A client takes this as our word for the proofs of all later versions.
         let fenced = fences.and_then(|set| {
-            let whole = reading.with_all_hosts(snapshot.answerer(), snapshot, self.query);
+            let whole = reading.with_all_hosts(&leaves, self.query);
             whole.as_ref().unwrap_or(&reading).facts().iter().copied().find(|it| set.contains(it))
         });
         Answer { length, fenced, shows: reading.shows() }
@@ -508,7 +510,7 @@ fn encode(reading: &Reading, from: &Served, wants: Wants) -> Option<Vec<u8>> {
 
 /// A snapshot's leaves, noting whether the answer depends on a fenced fact.
 struct Watched<'a> {
-    snapshot: &'a Snapshot,
+    leaves: QueryLeaves<'a>,
     fences: Option<&'a Fences>,
     fenced: Cell<Option<Fact>>,
 }
@@ -526,12 +528,12 @@ impl Leaves for Watched<'_> {
     #[inline]
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
         self.note(Fact::Records(*hash));
-        self.snapshot.at_or_covering(hash)
+        self.leaves.at_or_covering(hash)
     }
 
     #[inline]
     fn surely_lacks(&self, hash: &Key) -> bool {
-        self.snapshot.trie().get(hash).is_none()
+        !self.leaves.snapshot.trie().contains(hash)
     }
 
     #[inline]

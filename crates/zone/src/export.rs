@@ -18,6 +18,7 @@ use rayon::prelude::*;
 
 use crate::frame::{OPENING, Sum, VERSION, Version};
 use crate::marks::{Marked, NO_OWNER, RECORD_SEPARATOR};
+use crate::trie::Prefix;
 use crate::undelegated::{self, Undelegated};
 use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
 
@@ -39,7 +40,7 @@ pub fn export_with_progress(
     let (records, trie) = (records_of(snapshot)?, snapshot.trie());
     let apex_key = nsec3::hash(snapshot.origin().as_slice());
     let apex = records.of_leaf(trie.get(&apex_key).expect("it has the SOA"));
-    let others = trie.iter().filter(|(key, _)| **key != apex_key).map(|(_, value)| value);
+    let others = trie.scan(Prefix::ALL).filter(|(key, _)| *key != apex_key).map(|(_, value)| value);
     let progress = |done| progress(done as f64 / trie.len() as f64);
     write_file(snapshot, apex, others, |value| records.of_leaf(value), out, progress)
 }
@@ -116,11 +117,13 @@ pub fn export_owners<'a>(
     name_of: impl Fn(Owner) -> &'a str,
     mut out: impl Write,
 ) -> io::Result<()> {
-    let leaves = snapshot.trie().iter().map(|(_, value)| Leaf::new(value));
     let (mut line, mut total) = (String::new(), Sum::default());
     out.write_all(opening_lines(snapshot).as_bytes())?;
-    let cuts = leaves.filter(Leaf::is_delegation).map(|leaf| (leaf.name(), leaf.owner(), true));
-    let others = undelegated.iter().map(|it| (it.name.as_slice(), it.owner, false));
+    let cuts = snapshot.trie().scan(Prefix::ALL).filter_map(|(_, value)| {
+        let leaf = Some(Leaf::new(&value)).filter(Leaf::is_delegation)?;
+        Some((leaf.name().to_vec(), leaf.owner(), true))
+    });
+    let others = undelegated.iter().map(|it| (it.name.as_slice().to_vec(), it.owner, false));
     let mut write = |name: &[u8], words: &[&str], marked: Option<&Marked>| {
         line.clear();
         owners_line(&mut line, name, words, marked).map_err(io::Error::other)?;
@@ -129,10 +132,10 @@ pub fn export_owners<'a>(
     };
     let mut marked = BTreeMap::from_iter(marked.iter().map(|it| (it.name.as_slice(), it)));
     for (name, owner, is_cut) in cuts.chain(others) {
-        let (words, marked) = ([name_of(owner), undelegated::KEYWORD], marked.remove(name));
+        let (words, marked) = ([name_of(owner), undelegated::KEYWORD], marked.remove(&name[..]));
         let is_plain =
             is_cut || owner == Owner::REGISTRY || marked.is_some_and(|it| it.marks.holds.any());
-        write(name, if is_plain { &words[..1] } else { &words }, marked)?;
+        write(&name, if is_plain { &words[..1] } else { &words }, marked)?;
     }
     marked.into_iter().try_for_each(|(name, reserved)| write(name, &[NO_OWNER], Some(reserved)))?;
     writeln!(out, "{}", total.closing_line())?;

@@ -7,7 +7,7 @@ use domain::base::iana::Rtype;
 
 use crate::leaf::{Rrset, Signer};
 use crate::seal::{SEAL_LABEL, SEAL_TTL_S};
-use crate::trie::Key;
+use crate::trie::{Key, Prefix};
 use crate::{Name, Node, Record, Snapshot, nsec3};
 
 /// Turns the leaves of one version into records, signatures and the NSEC3 chain included.
@@ -48,7 +48,7 @@ impl<'a> Records<'a> {
 
     /// Every record but the SOA.
     pub fn all_but_soa(&self) -> impl Iterator<Item = Record> {
-        let records = self.snapshot.trie().iter().flat_map(|(_, value)| self.of_leaf(value));
+        let records = self.snapshot.trie().scan(Prefix::ALL).flat_map(|(_, it)| self.of_leaf(&it));
         records.filter(|record| record.rtype != Rtype::SOA)
     }
 
@@ -56,14 +56,14 @@ impl<'a> Records<'a> {
     pub fn missing_from(&self, other: &Self) -> impl Iterator<Item = Record> {
         // The seal's records are not in its leaf, so they differ where the leaves do not.
         let seal = nsec3::hash(&[SEAL_LABEL, self.snapshot.origin().as_slice()].concat());
-        let changed = self.snapshot.trie().diff(other.snapshot.trie()).map(|(key, _)| *key);
+        let changed = self.snapshot.trie().diff(other.snapshot.trie()).map(|(key, _)| key);
         let keys = changed.filter(move |key| *key != seal).chain([seal]);
         keys.flat_map(|key| &self.at(&key) - &other.at(&key))
             .filter(|record| record.rtype != Rtype::SOA)
     }
 
     fn at(&self, key: &Key) -> BTreeSet<Record> {
-        self.snapshot.trie().get(key).into_iter().flat_map(|value| self.of_leaf(value)).collect()
+        self.snapshot.trie().read(key).into_iter().flat_map(|value| self.of_leaf(&value)).collect()
     }
 
     /// The SOA comes first, and the NSEC3 record last.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use septet_ledger::{Step, Version};
 use septet_protocol::encode;
 use septet_zone::trie::{Changes, Key, Trie};
+use std::borrow::Cow;
 
 /// It must stay below the largest record that a successor reads.
 const MAX_BYTES: u64 = 48 << 20;
@@ -19,10 +20,10 @@ const MARKER: u8 = 1;
 pub fn between(old: &Version, new: &Version, max_bytes: u64) -> Option<Bytes> {
     let mut left = max_bytes.min(MAX_BYTES) as usize;
     let mut changes = |old: &Trie, new: &Trie| -> Option<Changes> {
-        let change = |(key, _): (&Key, _)| {
-            let value = new.get(key);
+        let change = |(key, [_, value]): (Key, [Option<Cow<[u8]>>; 2])| {
+            let value = value.as_deref();
             left = left.checked_sub(CHANGE_BYTES + value.map_or(0, <[u8]>::len))?;
-            Some((*key, value.map(Bytes::copy_from_slice)))
+            Some((key, value.map(Bytes::copy_from_slice)))
         };
         old.diff(new).map(change).collect()
     };

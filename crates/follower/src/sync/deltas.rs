@@ -258,7 +258,7 @@ impl Poller {
             }
             ensure!(step.zone.len() + step.books.len() <= MAX_CHANGES, TooLarge);
             // The seal covers only the result, so a source could pad what we store and pass on.
-            step.zone.retain(|key, value| state.zone.get(key) != value.as_deref());
+            step.zone.retain(|key, value| state.zone.read(key).as_deref() != value.as_deref());
             step.books.retain(|key, value| state.books.get(key) != value.as_deref());
             let version = state.follow(&self.transfers.node.cluster, &step);
             checked.push((step, version.context("a step that is not the sealed one")?.into()));

@@ -167,7 +167,8 @@ fn drop_repeated_confirmations(found: &mut Vec<Found>) {
 /// their own.
 fn may_have_had_glue(state: &State, name: &Name) -> bool {
     let name = name.as_slice().to_ascii_lowercase();
-    let leaf = state.zone.get(&nsec3::hash(&name)).map(Leaf::new);
+    let leaf = state.zone.read(&nsec3::hash(&name));
+    let leaf = leaf.as_deref().map(Leaf::new);
     match Entry::read(&Overlay::new(state.books.clone()), &name) {
         Entry { owner: Some(owner), marks, .. } => owner != Owner::REGISTRY || marks.holds.any(),
         Entry { below, .. } => leaf.map_or(below == 0, |it| it.is_delegation()),

@@ -56,8 +56,8 @@ impl Delta {
             while bytes < PIECE_BYTES
                 && let Some((key, [_, value])) = changed.next()
             {
-                bytes += key.len() + value.map_or(0, <[u8]>::len);
-                piece.insert(*key, value.map(Bytes::copy_from_slice));
+                bytes += key.len() + value.as_deref().map_or(0, <[u8]>::len);
+                piece.insert(key, value.as_deref().map(Bytes::copy_from_slice));
             }
             (!piece.is_empty()).then_some(ToMirror::Changes(piece))
         });

@@ -49,9 +49,10 @@ impl Given {
     fn follow(&mut self, new: &Arc<Served>, max_leaves: usize) {
         if let (Some(head), Some((_, undo))) = (self.head.take(), self.versions.back_mut()) {
             for (key, [old, now]) in head.snapshot.trie().diff(new.snapshot.trie()) {
-                let kept = undo.entry(*key).or_insert_with(|| old.map(Bytes::copy_from_slice));
-                if kept.as_deref() == now {
-                    undo.remove(key);
+                let kept =
+                    undo.entry(key).or_insert_with(|| old.as_deref().map(Bytes::copy_from_slice));
+                if kept.as_deref() == now.as_deref() {
+                    undo.remove(&key);
                 } else if undo.len() > max_leaves {
                     break;
                 }

@@ -71,7 +71,7 @@ impl Entry {
     fn from_leaves(version: &Served, next: &Trie) -> Entry {
         let changed = version.snapshot.trie().diff(next);
         let undo = Changes::from_iter(
-            changed.map(|(key, [old, _])| (*key, old.map(Bytes::copy_from_slice))),
+            changed.map(|(key, [old, _])| (key, old.as_deref().map(Bytes::copy_from_slice))),
         );
         let undo = borsh::to_vec(&undo).expect("a vector takes any input").as_slice().into();
         let (seal, pauses) = (version.snapshot.seal().clone(), version.pauses.clone());

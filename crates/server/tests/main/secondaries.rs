@@ -439,7 +439,7 @@ fn an_axfr_that_waits_for_the_tick_takes_no_place_from_an_ixfr() {
 fn rewritten(before: &View, next: &View) -> (View, Bytes) {
     let [before, next] = [before, next].map(|it| &it.exposed.as_ref().unwrap().snapshot);
     let changes = before.trie().diff(next.trie());
-    let changes = changes.map(|(key, [_, new])| (*key, new.map(Bytes::copy_from_slice)));
+    let changes = changes.map(|(key, [_, new])| (key, new.as_deref().map(Bytes::copy_from_slice)));
     let (zone, mut bytes) = (before.trie().apply(&changes.collect()), Vec::new());
     zone.write_segment(Prefix::ALL, &mut bytes);
     let bytes = Bytes::from(bytes);

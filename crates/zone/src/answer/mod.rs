@@ -19,7 +19,7 @@ pub(crate) use self::lookup::above_deepest_leaf;
 pub use self::query::{Edns, Kind, Query};
 pub use self::reply::{Reply, Shows, TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES};
 pub use self::sections::Answerer;
-pub use self::snapshot::Snapshot;
+pub use self::snapshot::{QueryLeaves, Snapshot};
 pub use self::wire::is_within;
 
 const HEADER_BYTES: usize = 12;

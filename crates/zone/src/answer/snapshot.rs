@@ -1,10 +1,12 @@
 //! One sealed version of the zone, as query threads see it.
 
+use std::sync::OnceLock;
+
 use super::lookup::one_label_longer;
 use super::{Answerer, Leaves, Query, Reply};
 use crate::key::ZoneKey;
 use crate::seal::Seal;
-use crate::trie::{Key, PREFETCH_KEYS, Trie};
+use crate::trie::{Arena, Key, PREFETCH_KEYS, Path, Trie};
 use crate::{Name, nsec3};
 
 /// An immutable version of the zone with its seal. Making one costs a few microseconds.
@@ -16,6 +18,8 @@ pub struct Snapshot {
     /// Copies of the two leaves that nearly every denial needs.
     apex: Option<(Key, Vec<u8>)>,
     wildcard_cover: Option<(Key, Vec<u8>)>,
+    /// Their paths, once a proof has needed them.
+    paths: [OnceLock<Option<Path>>; 2],
     /// Its exports have this stamp, which must not be later than the version.
     pub stamp: Option<crate::stamp::Stamp>,
 }
@@ -24,10 +28,20 @@ impl Snapshot {
     /// The caller has checked that `seal` covers `trie`.
     pub fn new(origin: Name, key: ZoneKey, trie: Trie, seal: Seal) -> Snapshot {
         let answerer = Answerer::new(origin, &key, &seal);
-        let copy = |hash| trie.at_or_covering(hash).map(|(key, value)| (*key, value.to_vec()));
+        let arena = Arena::default();
+        let copy = |hash| trie.in_ring(hash, &arena).map(|(key, value)| (*key, value.to_vec()));
         let apex = copy(&answerer.apex.hash);
         let wildcard_cover = copy(&answerer.apex.wildcard_hash);
-        Snapshot { key, trie, seal, answerer, apex, wildcard_cover, stamp: None }
+        Snapshot {
+            key,
+            trie,
+            seal,
+            answerer,
+            apex,
+            wildcard_cover,
+            paths: Default::default(),
+            stamp: None,
+        }
     }
 
     /// The zone's name.
@@ -79,30 +93,52 @@ impl Snapshot {
         self.trie.prefetch_for(&keys[..count], writes_denials);
     }
 
-    /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question).
+    /// As [`Trie::prove`].
+    pub(crate) fn prove(&self, key: &Key) -> Option<Path> {
+        let mut usual = [&self.apex, &self.wildcard_cover].into_iter();
+        match usual.position(|it| it.as_ref().is_some_and(|(own, _)| own == key)) {
+            Some(at) => self.paths[at].get_or_init(|| self.trie.prove(key)).clone(),
+            None => self.trie.prove(key),
+        }
+    }
+
+    /// Its leaves, for one query.
+    #[inline]
+    pub fn leaves(&self) -> QueryLeaves<'_> {
+        QueryLeaves { snapshot: self, unpacked: Arena::default() }
+    }
+
+    /// Fills in the reply to a query of [`Kind::Question`](super::Kind::Question). What that unpacks
+    /// lasts as long as the snapshot, so a server answers from [`Self::leaves`].
     pub fn answer<'a>(&'a self, reply: &mut Reply<'a>) {
-        self.answerer.answer(self, reply);
+        self.answerer.answer(&self.trie, reply);
     }
 }
 
-impl Leaves for Snapshot {
+/// The leaves of a snapshot. It keeps those that it has had to unpack.
+pub struct QueryLeaves<'a> {
+    /// Whose they are.
+    pub snapshot: &'a Snapshot,
+    unpacked: Arena,
+}
+
+impl Leaves for QueryLeaves<'_> {
     #[inline]
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
-        let copy = if *hash == self.answerer.apex.hash {
-            &self.apex
-        } else if *hash == self.answerer.apex.wildcard_hash {
-            &self.wildcard_cover
+        let Snapshot { answerer, trie, apex, wildcard_cover, .. } = self.snapshot;
+        let copy = if *hash == answerer.apex.hash {
+            apex
+        } else if *hash == answerer.apex.wildcard_hash {
+            wildcard_cover
         } else {
-            return self.trie.at_or_covering(hash);
+            return trie.in_ring(hash, &self.unpacked);
         };
         copy.as_ref().map(|(key, value)| (key, value.as_slice()))
     }
 }
 
 impl Leaves for Trie {
-    #[inline]
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
-        // The chain is a ring: the last record covers all that comes before the first.
         self.at_or_before(hash).or_else(|| self.last())
     }
 }

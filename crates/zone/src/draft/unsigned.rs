@@ -61,7 +61,8 @@ impl Unsigned {
         assert_eq!(signatures.len(), self.messages.len(), "one signature for each message");
         let sign = |waiting: &Waiting| {
             let value = waiting.value.as_ref()?;
-            let old = previous.get(&waiting.key).map(Leaf::new);
+            let old = previous.read(&waiting.key);
+            let old = old.as_deref().map(Leaf::new);
             let signature =
                 |rtype| match waiting.messages.clone().find(|at| self.covered[*at] == rtype) {
                     Some(at) => Some(self.of_rrset(at, signatures)),
@@ -146,12 +147,15 @@ impl Unsigned {
 /// The same list as [`Unsigned::touched`], for a version that was fetched and not executed.
 /// `changes` must have been checked against a seal.
 pub fn touched(previous: &Trie, changes: &Changes) -> Vec<Fact> {
-    let changed =
-        |(key, new): (&Key, &Option<Bytes>)| changed_facts(*key, previous.get(key), new.as_deref());
+    let changed = |(key, new): (&Key, &Option<Bytes>)| {
+        changed_facts(*key, previous.read(key).as_deref(), new.as_deref())
+    };
     changes.iter().flat_map(changed).collect()
 }
 
 /// The facts in which two zones differ, however far apart they are.
 pub fn differences(one: &Trie, other: &Trie) -> Vec<Fact> {
-    one.diff(other).flat_map(|(key, [old, new])| changed_facts(*key, old, new)).collect()
+    one.diff(other)
+        .flat_map(|(key, [old, new])| changed_facts(key, old.as_deref(), new.as_deref()))
+        .collect()
 }

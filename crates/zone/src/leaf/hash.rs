@@ -35,7 +35,7 @@ const USUAL_OUTLINE_BYTES: usize = 192;
 
 /// The hash of each leaf.
 pub(crate) fn each(salt: &Salt, leaves: &[(&Key, Leaf)]) -> Vec<Hash> {
-    let (bytes, places) = outlines(salt, leaves);
+    let (bytes, places) = outlines(salt, leaves, |hosts| hosts.root());
     let outlines = Vec::from_iter(places.into_iter().map(|place| [&bytes[place], &[]]));
     let hashes = leaves.iter().zip(keyed_each(OUTLINE, &outlines));
     let heads = Vec::from_iter(hashes.map(|((key, _), outline)| head(key, &outline)));
@@ -65,8 +65,12 @@ fn head(key: &Key, outline: &Hash) -> [u8; 52] {
     head
 }
 
-/// The outlines of `leaves` side by side, and the place of each.
-pub(crate) fn outlines(salt: &Salt, leaves: &[(&Key, Leaf)]) -> (Vec<u8>, Vec<Range<usize>>) {
+/// The outlines of `leaves` side by side, and the place of each. `root_of` is called for those with glue.
+pub(crate) fn outlines(
+    salt: &Salt,
+    leaves: &[(&Key, Leaf)],
+    mut root_of: impl FnMut(Hosts) -> Hash,
+) -> (Vec<u8>, Vec<Range<usize>>) {
     let owners = Vec::from_iter(leaves.iter().map(|(key, leaf)| {
         let mut head = [0; 25];
         head[1..21].copy_from_slice(*key);
@@ -95,16 +99,13 @@ pub(crate) fn outlines(salt: &Salt, leaves: &[(&Key, Leaf)]) -> (Vec<u8>, Vec<Ra
             out.put_slice(rrset.split().1);
         }
         if !glue.is_empty() {
-            out.extend(Some(Hosts::of(salt, key, &leaf).root()).iter().flat_map(unless_empty));
+            let root = root_of(Hosts::of(salt, key, &leaf));
+            out.put_slice(if root == EMPTY_HASH { &[] } else { &root });
         }
         start..out.len()
     });
     let places = places.collect();
     (out, places)
-}
-
-fn unless_empty(root: &Hash) -> &[u8] {
-    if *root == EMPTY_HASH { &[] } else { root }
 }
 
 fn weight(provable: &[u8]) -> u8 {

@@ -89,30 +89,38 @@ impl Hosts {
         hash_of(&self.all, 0)
     }
 
-    /// The part of the tree that tells the glue of the `wanted` hosts.
-    pub fn show<'a>(&self, wanted: impl Iterator<Item = &'a [u8]>) -> Vec<Shown> {
+    /// The part of the tree that tells the glue of the `wanted` hosts, and the root.
+    pub fn show<'a>(&self, wanted: impl Iterator<Item = &'a [u8]>) -> (Vec<Shown>, Hash) {
         let (mut tags, mut out) = (Vec::from_iter(wanted.map(tag_of)), Vec::new());
         tags.sort_unstable();
-        self.show_within(&self.all, &tags, 0, &mut out);
-        out
+        let root = self.show_within(&self.all, &tags, 0, &mut out);
+        (out, root)
     }
 
-    fn show_within(&self, hosts: &[Host], wanted: &[Hash], depth: usize, out: &mut Vec<Shown>) {
-        match hosts {
-            [] => out.push(Shown::Empty),
-            _ if wanted.is_empty() => out.push(Shown::Hidden(hash_of(hosts, depth))),
-            [host] if wanted.contains(&host.tag) => {
-                out.push(Shown::Host(host.blind, self.glue[host.place.clone()].to_vec()));
-            }
-            [host] => out.push(Shown::Other(host.tag, host.glue_hash)),
-            _ => {
-                out.push(Shown::Fork);
-                let (left, right) = halves(hosts, depth);
-                let wanted = wanted.split_at(wanted.partition_point(|it| !bit(it, depth)));
-                self.show_within(left, wanted.0, depth + 1, out);
-                self.show_within(right, wanted.1, depth + 1, out);
-            }
+    fn show_within(
+        &self,
+        hosts: &[Host],
+        wanted: &[Hash],
+        depth: usize,
+        out: &mut Vec<Shown>,
+    ) -> Hash {
+        if hosts.len() > 1 && !wanted.is_empty() {
+            out.push(Shown::Fork);
+            let (left, right) = halves(hosts, depth);
+            let wanted = wanted.split_at(wanted.partition_point(|it| !bit(it, depth)));
+            let left = self.show_within(left, wanted.0, depth + 1, out);
+            return fork(left, self.show_within(right, wanted.1, depth + 1, out));
         }
+        let hash = hash_of(hosts, depth);
+        out.push(match hosts {
+            [] => Shown::Empty,
+            [host] if wanted.contains(&host.tag) => {
+                Shown::Host(host.blind, self.glue[host.place.clone()].to_vec())
+            }
+            [host] if !wanted.is_empty() => Shown::Other(host.tag, host.glue_hash),
+            _ => Shown::Hidden(hash),
+        });
+        hash
     }
 }
 

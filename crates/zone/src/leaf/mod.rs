@@ -22,6 +22,7 @@ pub(crate) mod edit;
 pub(crate) mod hash;
 pub(crate) mod hosts;
 mod node;
+pub(crate) mod pack;
 mod salt;
 mod signatures;
 mod view;

@@ -13,7 +13,7 @@ use super::abridged::abridge;
 use super::redacted::{self, Redacted};
 use super::size::{PATH_BYTES, ROOM_FOR_HOSTS_BYTES};
 use super::{Proof, ProvenLeaf, VotingKey};
-use crate::answer::{Answerer, Leaves, Query, Reply, Shows, above_deepest_leaf};
+use crate::answer::{Answerer, Leaves, Query, QueryLeaves, Reply, Shows, above_deepest_leaf};
 use crate::draft::records_in;
 use crate::leaf::{Part, hash::rounded_bytes};
 use crate::trie::{Hash, Key};
@@ -34,9 +34,9 @@ pub(super) trait Source: Leaves {
     fn rounded_bytes(&self, key: &Key, value: &[u8]) -> usize;
 }
 
-impl Source for Snapshot {
+impl Source for QueryLeaves<'_> {
     fn is_salted(&self) -> bool {
-        self.trie().salt().is_some()
+        self.snapshot.trie().salt().is_some()
     }
 
     fn rounded_bytes(&self, _: &Key, value: &[u8]) -> usize {
@@ -62,8 +62,8 @@ pub struct Reading<'a> {
 
 impl<'a> Reading<'a> {
     /// Answers `query` and notes what that reads. None if `leaves` lacks something.
-    pub fn of(answerer: &Answerer, leaves: &'a Snapshot, query: &Query) -> Option<Reading<'a>> {
-        Self::of_source(answerer, leaves, query)
+    pub fn of(leaves: &'a QueryLeaves, query: &Query) -> Option<Reading<'a>> {
+        Self::of_source(leaves.snapshot.answerer(), leaves, query)
     }
 
     pub(super) fn of_source(
@@ -76,12 +76,8 @@ impl<'a> Reading<'a> {
 
     /// If the proof had no room for some hosts, the reading that has them all. A later version's
     /// proof may have room for them although none of this one's facts has changed.
-    pub fn with_all_hosts(
-        &self,
-        answerer: &Answerer,
-        leaves: &'a Snapshot,
-        query: &Query,
-    ) -> Option<Reading<'a>> {
+    pub fn with_all_hosts(&self, leaves: &'a QueryLeaves, query: &Query) -> Option<Reading<'a>> {
+        let answerer = leaves.snapshot.answerer();
         (self.hosts < usize::MAX).then(|| Self::within(usize::MAX, answerer, leaves, query))?
     }
 
@@ -186,7 +182,7 @@ impl<'a> Reading<'a> {
                 Some((salt, parts)) => Redacted::encode(&salt, key, whole, &parts),
                 None => abridge(whole).unwrap_or_else(|| whole.to_vec()),
             };
-            Some(ProvenLeaf { key: *key, value, path: snapshot.trie().prove(key)? })
+            Some(ProvenLeaf { key: *key, value, path: snapshot.prove(key)? })
         });
         Some(Proof {
             seal: snapshot.seal().clone(),

@@ -10,7 +10,7 @@ use domain::base::Rtype;
 
 use crate::Leaf;
 use crate::leaf::hash::{self, Outline};
-use crate::leaf::hosts::{Hosts, Shown, Told};
+use crate::leaf::hosts::{Shown, Told};
 use crate::leaf::{FLAG_LARGE, Part, Salt};
 use crate::trie::{Hash, Key};
 
@@ -46,18 +46,16 @@ pub(super) struct Known {
 impl Redacted {
     /// The encoding that shows the NSEC3 record of the leaf `value`, and its `parts`.
     pub fn encode(salt: &Salt, key: &Key, value: &[u8], parts: &[Part<&[u8]>]) -> Vec<u8> {
-        let leaf = Leaf::new(value);
-        let (outline, _) = hash::outlines(salt, &[(key, leaf)]);
+        let (leaf, mut hosts) = (Leaf::new(value), vec![Shown::Empty]);
+        let (outline, _) = hash::outlines(salt, &[(key, leaf)], |all| {
+            let root;
+            (hosts, root) = all.show(parts.iter().filter_map(Part::host));
+            root
+        });
         let rest = if parts.is_empty() {
             Rest::Hidden(hash::of_outline(&outline))
         } else {
             let rrsets = leaf.rrsets().filter(|it| parts.contains(&Part::Rrset(it.rtype)));
-            let hosts = match leaf.glue().next() {
-                None => vec![Shown::Empty],
-                _ => {
-                    Hosts::of(salt, key, &leaf.provable()).show(parts.iter().filter_map(Part::host))
-                }
-            };
             let rrsets = rrsets.map(|it| (it.rtype.to_int(), it.split().0.to_vec()));
             Rest::Outlined(outline, rrsets.collect(), hosts)
         };

@@ -1,23 +1,23 @@
 //! A few neighbouring entries side by side, so that a lookup touches little memory.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
+use super::arena::Arena;
 use super::hash::Scheme;
+use super::packed::{Mapping, Tag, tag_in, tag_of};
+use super::prefix::bit;
 use super::{ENTRY_OVERHEAD_BYTES, Hash, Key, hash};
 
 /// A bucket no larger than this hashes its leaves when they are wanted, for a proof or a change.
 /// That takes a microsecond or two, and their hashes would be a twelfth of a zone's memory.
 const MAX_REHASHED_BYTES: usize = 3 << 10;
-/// In a row of a patched bucket, this is added to the offset of a value that lies in the segment.
+/// In a row of a patched bucket, this is added to the number of a record that lies in the segment.
 const IN_SEGMENT: usize = 1 << 15;
 
-/// The bytes of a [segment](super::segment). The alignment keeps the pointer, which lookups read,
-/// out of the cache line of the count of references, which every change writes.
-#[repr(align(64))]
-pub(super) struct Mapping(pub Bytes);
+/// A packed segment, and the index of one of its records.
+pub(super) type Origin<'a> = (&'a Arc<Mapping>, usize);
 
 /// An entry on its way into a bucket.
 #[derive(Clone, Copy)]
@@ -26,18 +26,17 @@ pub(super) struct Entry<'a> {
     pub value: &'a [u8],
     /// Known if the entry comes from a bucket that keeps it.
     pub hash: Option<&'a Hash>,
-    /// The segment in which the value lies, if any.
-    mapping: Option<&'a Arc<Mapping>>,
+    /// Where it lies, if that is a packed segment.
+    origin: Option<Origin<'a>>,
 }
 
 impl<'a> Entry<'a> {
     pub fn new(key: &'a Key, value: &'a [u8]) -> Entry<'a> {
-        Entry { key, value, hash: None, mapping: None }
+        Entry { key, value, hash: None, origin: None }
     }
 
-    fn offset_in(&self, mapping: &Arc<Mapping>) -> Option<usize> {
-        self.mapping.filter(|own| Arc::ptr_eq(own, mapping))?;
-        Some(self.value.as_ptr().addr() - mapping.0.as_ptr().addr())
+    fn index_in(&self, mapping: &Arc<Mapping>) -> Option<usize> {
+        self.origin.filter(|(own, _)| Arc::ptr_eq(own, mapping)).map(|(_, index)| index)
     }
 }
 
@@ -51,11 +50,13 @@ type Row = [u8; ENTRY_OVERHEAD_BYTES];
 pub(super) enum Bucket {
     /// The leaves' hashes may follow the values.
     Heap { bytes: Arc<[u8]>, len: u8, keeps_hashes: bool },
-    /// The `size` bytes from `start` on in a segment.
+    /// The `size` bytes from `start` on in a segment that is not packed.
     Mapped { mapping: Arc<Mapping>, start: u32, size: u32, len: u8 },
-    /// Values that have not changed stay in the segment, not far after `start`. So a change takes a
-    /// sixth of the memory that a copy of the bucket would.
-    Patched { bytes: Arc<[u8]>, mapping: Arc<Mapping>, start: u32, size: u16, len: u8 },
+    /// It has no rows of its own, but the records from `first` on in a packed segment.
+    Packed { mapping: Arc<Mapping>, first: u32, size: u32, len: u8 },
+    /// Values that have not changed stay in a packed segment, not far after the record `first`. So a
+    /// change takes a sixth of the memory that a copy of the bucket would.
+    Patched { bytes: Arc<[u8]>, mapping: Arc<Mapping>, first: u32, size: u16, len: u8 },
 }
 
 impl Bucket {
@@ -78,15 +79,17 @@ impl Bucket {
     /// The same entries, for a trie with another `scheme`.
     pub fn rehashed(&self, scheme: Scheme) -> Bucket {
         let Bucket::Heap { keeps_hashes: true, .. } = self else { return self.clone() };
-        let entries = self.entries(0..self.len()).map(|entry| Entry { hash: None, ..entry });
+        let arena = Arena::default();
+        let entries =
+            self.entries(0..self.len(), &arena).map(|entry| Entry { hash: None, ..entry });
         Bucket::copied(&Vec::from_iter(entries), self.size_bytes(), scheme)
     }
 
     fn patched(entries: &[Entry], size: usize) -> Option<Bucket> {
-        let mapping = entries.iter().find_map(|it| it.mapping).filter(|_| size < IN_SEGMENT)?;
-        let start = entries.iter().find_map(|entry| entry.offset_in(mapping))?;
+        let (mapping, first) =
+            entries.iter().find_map(|it| it.origin).filter(|_| size < IN_SEGMENT)?;
         let borrowed = |entry: &Entry| {
-            entry.offset_in(mapping)?.checked_sub(start).filter(|offset| *offset < IN_SEGMENT)
+            entry.index_in(mapping)?.checked_sub(first).filter(|number| *number < IN_SEGMENT)
         };
         let own = entries.iter().filter(|entry| borrowed(entry).is_none());
         let mut end = entries.len() * size_of::<Row>();
@@ -94,22 +97,22 @@ impl Bucket {
         let out = Arc::get_mut(&mut bytes).expect("it is new");
         for (index, entry) in entries.iter().enumerate() {
             let length = entry.value.len();
-            let offset = borrowed(entry).map(|offset| IN_SEGMENT + offset).unwrap_or_else(|| {
+            let offset = borrowed(entry).map(|number| IN_SEGMENT + number).unwrap_or_else(|| {
                 out[end..][..length].copy_from_slice(entry.value);
                 end += length;
                 end - length
             });
             out.as_chunks_mut().0[index] = row(entry.key, length << 16 | offset);
         }
-        let (mapping, start, size) = (mapping.clone(), start as u32, size as u16);
-        Some(Bucket::Patched { bytes, mapping, start, size, len: entries.len() as u8 })
+        let (mapping, first, size) = (mapping.clone(), first as u32, size as u16);
+        Some(Bucket::Patched { bytes, mapping, first, size, len: entries.len() as u8 })
     }
 
     /// The bucket that [`Self::write_to`] has put at `offset`, if its keys rise and its values lie
     /// one after another within the segment.
     pub fn mapped(mapping: &Arc<Mapping>, offset: usize) -> Option<Bucket> {
-        u32::try_from(mapping.0.len()).ok()?;
-        let (&len, rest) = mapping.0.get(offset..)?.split_first()?;
+        u32::try_from(mapping.bytes.len()).ok()?;
+        let (&len, rest) = mapping.bytes.get(offset..)?.split_first()?;
         let rows: &[Row] = rest.as_chunks().0.get(..usize::from(len))?;
         let size = end_of(rows.last()?);
         let is_sound = size <= rest.len()
@@ -124,13 +127,9 @@ impl Bucket {
     /// Appends the number of entries, the rows and the values.
     pub fn write_to(&self, out: &mut Vec<u8>) {
         out.push(self.len() as u8);
-        if let Bucket::Patched { .. } = self {
-            let start = out.len();
-            out.resize(start + self.size_bytes(), 0);
-            lay_out(self.entries(0..self.len()), &mut out[start..]);
-        } else {
-            out.extend_from_slice(&self.as_bytes()[..self.size_bytes()]);
-        }
+        let start = out.len();
+        out.resize(start + self.size_bytes(), 0);
+        lay_out(self.entries(0..self.len(), &Arena::default()), &mut out[start..]);
     }
 
     /// The rows, and all that follows them in the same place.
@@ -139,22 +138,31 @@ impl Bucket {
         match self {
             Bucket::Heap { bytes, .. } | Bucket::Patched { bytes, .. } => bytes,
             Bucket::Mapped { mapping, start, size, .. } => {
-                &mapping.0[*start as usize..][..*size as usize]
+                &mapping.bytes[*start as usize..][..*size as usize]
+            }
+            Bucket::Packed { mapping, first, .. } => {
+                mapping.rows()[*first as usize..][..self.len()].as_flattened()
             }
         }
+    }
+
+    /// What a search reads.
+    pub fn row_bytes(&self) -> &[u8] {
+        if let Bucket::Packed { .. } = self { self.as_bytes() } else { self.rows().as_flattened() }
     }
 
     /// How many branches share what it has on the heap.
     pub fn references(&self) -> usize {
         match self {
             Bucket::Heap { bytes, .. } | Bucket::Patched { bytes, .. } => Arc::strong_count(bytes),
-            Bucket::Mapped { .. } => 0,
+            Bucket::Mapped { .. } | Bucket::Packed { .. } => 0,
         }
     }
 
     #[inline]
     pub fn len(&self) -> usize {
-        let (Bucket::Heap { len, .. } | Bucket::Mapped { len, .. } | Bucket::Patched { len, .. }) =
+        use Bucket::*;
+        let (Heap { len, .. } | Mapped { len, .. } | Packed { len, .. } | Patched { len, .. }) =
             self;
         usize::from(*len)
     }
@@ -165,58 +173,133 @@ impl Bucket {
             Bucket::Heap { bytes, keeps_hashes, .. } => {
                 bytes.len() - usize::from(*keeps_hashes) * self.len() * size_of::<Hash>()
             }
-            Bucket::Mapped { size, .. } => *size as usize,
+            Bucket::Mapped { size, .. } | Bucket::Packed { size, .. } => *size as usize,
             Bucket::Patched { size, .. } => usize::from(*size),
         }
     }
 
-    pub fn key(&self, index: usize) -> &Key {
-        key_of(&self.rows()[index])
-    }
-
-    pub fn pair(&self, index: usize) -> (&Key, &[u8]) {
-        let entry = self.locate(index);
-        (entry.key, entry.value)
-    }
-
-    pub fn entry(&self, index: usize) -> Entry<'_> {
-        let entry = self.locate(index);
+    pub fn key(&self, index: usize) -> Key {
         match self {
-            Bucket::Heap { bytes, .. } => {
-                Entry { hash: bytes[self.size_bytes()..].as_chunks().0.get(index), ..entry }
-            }
-            Bucket::Mapped { mapping, .. } => Entry { mapping: Some(mapping), ..entry },
-            Bucket::Patched { .. } => entry,
+            Bucket::Packed { mapping, first, .. } => mapping.key(*first as usize + index),
+            _ => *key_of(&self.rows()[index]),
         }
     }
 
-    /// An entry as far as its row tells.
+    /// A key that has the first `bits` of an entry's. That seldom needs a hash.
     #[inline]
-    fn locate(&self, index: usize) -> Entry<'_> {
+    pub fn key_up_to(&self, index: usize, bits: usize) -> Key {
+        match self {
+            Bucket::Packed { mapping, first, .. } if bits <= 8 * size_of::<Tag>() => {
+                let mut key = Key::default();
+                key[..size_of::<Tag>()].copy_from_slice(mapping.tag(*first as usize + index));
+                key
+            }
+            _ => self.key(index),
+        }
+    }
+
+    /// Bit number `depth` of an entry's key.
+    #[inline]
+    pub fn bit(&self, index: usize, depth: usize) -> usize {
+        bit(&self.key_up_to(index, depth + 1), depth)
+    }
+
+    /// None unless the entry lies in a packed segment.
+    #[inline]
+    pub fn origin(&self, index: usize) -> Option<Origin<'_>> {
+        match self {
+            Bucket::Heap { .. } | Bucket::Mapped { .. } => None,
+            Bucket::Packed { mapping, first, .. } => Some((mapping, *first as usize + index)),
+            Bucket::Patched { mapping, first, .. } => {
+                let number = (end_of(self.rows().get(index)?) & 0xffff).checked_sub(IN_SEGMENT)?;
+                Some((mapping, *first as usize + number))
+            }
+        }
+    }
+
+    /// An entry without an [origin](Self::origin).
+    #[inline]
+    pub fn own(&self, index: usize) -> (&Key, &[u8]) {
         let (bytes, rows) = (self.as_bytes(), self.rows());
         let (key, number) = (key_of(&rows[index]), end_of(&rows[index]));
-        let Bucket::Patched { mapping, start, .. } = self else {
-            let start = index.checked_sub(1).map_or(size_of_val(rows), |it| end_of(&rows[it]));
-            return Entry::new(key, &bytes[start..number]);
+        if let Bucket::Patched { .. } = self {
+            return (key, &bytes[number & 0xffff..][..number >> 16]);
+        }
+        let start = index.checked_sub(1).map_or(size_of_val(rows), |it| end_of(&rows[it]));
+        (key, &bytes[start..number])
+    }
+
+    /// The key of the record that follows an entry's in its segment.
+    #[inline]
+    fn key_after(&self, index: usize, (mapping, record): Origin) -> Key {
+        let has_row = matches!(self, Bucket::Patched { .. })
+            && self.origin(index + 1).is_some_and(|(_, next)| next == record + 1);
+        if has_row { self.key(index + 1) } else { mapping.key(record + 1) }
+    }
+
+    pub fn value(&self, index: usize) -> Cow<'_, [u8]> {
+        let Some(origin @ (mapping, record)) = self.origin(index) else {
+            return self.own(index).1.into();
         };
-        let (length, offset) = (number >> 16, number & 0xffff);
-        match offset.checked_sub(IN_SEGMENT) {
-            Some(offset) => {
-                let value = &mapping.0[*start as usize + offset..][..length];
-                Entry { mapping: Some(mapping), ..Entry::new(key, value) }
-            }
-            None => Entry::new(key, &bytes[offset..][..length]),
+        match mapping.whole(record) {
+            Some((_, value)) => value.into(),
+            None => mapping.unpack(record, &[], &self.key_after(index, origin)).into(),
         }
     }
 
-    pub fn entries(&self, range: Range<usize>) -> impl ExactSizeIterator<Item = Entry<'_>> {
-        range.map(|index| self.entry(index))
+    /// An entry, whose `key` may be known. If it has to be unpacked, that becomes the next one's.
+    #[inline]
+    pub fn pair<'a>(
+        &'a self,
+        index: usize,
+        key: &mut Option<Key>,
+        arena: &'a Arena,
+    ) -> (&'a Key, &'a [u8]) {
+        let Some(origin @ (mapping, record)) = self.origin(index) else { return self.own(index) };
+        let known = key.take().filter(|_| matches!(self, Bucket::Packed { .. }));
+        mapping.whole(record).unwrap_or_else(|| {
+            let own = known.unwrap_or_else(|| self.key(index));
+            let next = key.insert(self.key_after(index, origin));
+            arena.keep(mapping.unpack(record, &own, next)).split_first_chunk().expect("a key")
+        })
+    }
+
+    pub fn entries<'a>(
+        &'a self,
+        range: Range<usize>,
+        arena: &'a Arena,
+    ) -> impl ExactSizeIterator<Item = Entry<'a>> {
+        let hashes: &[Hash] = match self {
+            Bucket::Heap { bytes, .. } => bytes[self.size_bytes()..].as_chunks().0,
+            _ => &[],
+        };
+        let mut next_key = None;
+        range.map(move |index| {
+            let (key, value) = self.pair(index, &mut next_key, arena);
+            Entry { key, value, hash: hashes.get(index), origin: self.origin(index) }
+        })
     }
 
     /// How many keys are less than `key`, and whether the next one is `key`.
     pub fn search(&self, key: &Key) -> (usize, bool) {
+        let (less, may_be_equal) = self.search_roughly(key);
+        if !(may_be_equal && matches!(self, Bucket::Packed { .. })) {
+            return (less, may_be_equal);
+        }
+        let later = (less..self.len()).map(|index| (index, self.key(index)));
+        let mut later = later.skip_while(|(_, own)| as_numbers(own) < as_numbers(key));
+        later.next().map_or((self.len(), false), |(index, own)| (index, own == *key))
+    }
+
+    /// The same, but a packed bucket goes by the first bytes of the keys, and so reads only its rows.
+    pub fn search_roughly(&self, key: &Key) -> (usize, bool) {
         // Not a binary search: these loads do not depend on each other, so their cache misses
         // overlap, and there is no branch to mispredict.
+        if let Bucket::Packed { .. } = self {
+            let (rows, wanted) = (self.as_bytes().as_chunks().0, u32::from_be_bytes(*tag_of(key)));
+            let less = rows.iter().filter(|row| u32::from_be_bytes(*tag_in(row)) < wanted).count();
+            return (less, rows.get(less).is_some_and(|row| tag_in(row) == tag_of(key)));
+        }
         let (rows, wanted) = (self.rows(), as_numbers(key));
         let less = rows.iter().filter(|row| as_numbers(key_of(row)).0 < wanted.0).count();
         let less =
@@ -224,8 +307,9 @@ impl Bucket {
         (less, rows.get(less).is_some_and(|row| key_of(row) == key))
     }
 
+    /// Of any bucket that is not packed.
     #[inline]
-    pub fn rows(&self) -> &[Row] {
+    fn rows(&self) -> &[Row] {
         &self.as_bytes().as_chunks().0[..self.len()]
     }
 }
@@ -278,10 +362,11 @@ mod tests {
         for (value_bytes, kept_bytes) in [(300, 0), (MAX_REHASHED_BYTES / 2, 64)] {
             let (keys, value) = ([[1; 20], [2; 20]], vec![7; value_bytes]);
             let entries = keys.each_ref().map(|key| Entry::new(key, &value));
-            let bucket = Bucket::new(&entries, None);
+            let (bucket, arena) = (Bucket::new(&entries, None), Arena::default());
+            let last = Vec::from_iter(bucket.entries(1..2, &arena));
             assert_eq!(bucket.size_bytes(), 2 * (ENTRY_OVERHEAD_BYTES + value_bytes));
             assert_eq!(bucket.as_bytes().len(), bucket.size_bytes() + kept_bytes);
-            assert_eq!(hash::leaves(&[bucket.entry(1)], None), [hash::leaf(&keys[1], &value)]);
+            assert_eq!(hash::leaves(&last, None), [hash::leaf(&keys[1], &value)]);
         }
     }
 }

@@ -1,15 +1,20 @@
 //! What differs between two versions, at a cost that follows the difference and not their size.
 
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::sync::Arc;
+
 use super::bucket::as_numbers;
-use super::node::{FAN_OUT, Node};
-use super::{Iter, Key, Trie};
+use super::iter::Places;
+use super::node::{FAN_OUT, Node, Place};
+use super::{Key, Trie};
 
 /// A key's value in each of two versions.
-type Values<'a> = [Option<&'a [u8]>; 2];
+type Values<'a> = [Option<Cow<'a, [u8]>>; 2];
 
 impl Trie {
     /// Each key whose value differs, in order, with its values here and in `other`.
-    pub fn diff<'a>(&'a self, other: &'a Trie) -> impl Iterator<Item = (&'a Key, Values<'a>)> {
+    pub fn diff<'a>(&'a self, other: &'a Trie) -> impl Iterator<Item = (Key, Values<'a>)> {
         let mut pending = vec![[&self.tree.node, &other.tree.node]];
         let next_pair = move || loop {
             let pair = pending.pop()?;
@@ -18,18 +23,34 @@ impl Trie {
             let slots = (0..FAN_OUT).rev().filter(differs);
             pending.extend(slots.map(|slot| [&a.children[slot], &b.children[slot]]));
         };
-        // Most values of a patched bucket are the very bytes in its segment, and need not be read.
-        let is_same =
-            |[a, b]: &Values| a.zip(*b).is_some_and(|(a, b)| std::ptr::eq(a, b) || a == b);
+        // Across the raise all hashes differ, and most values are the very same bytes.
+        let is_same = |[a, b]: &Values| {
+            a.as_deref().zip(b.as_deref()).is_some_and(|(a, b)| std::ptr::eq(a, b) || a == b)
+        };
         std::iter::from_fn(next_pair).flat_map(join).filter(move |(_, values)| !is_same(values))
     }
 }
 
-fn join(pair: [&Node; 2]) -> impl Iterator<Item = (&Key, Values<'_>)> {
-    let mut sides = pair.map(|node| Iter::new(node, &Key::default()).peekable());
+/// Most entries of a patched bucket are records of its segment, and need not be unpacked.
+fn are_one_record((a, at_a): Place, (b, at_b): Place) -> bool {
+    a.origin(at_a).zip(b.origin(at_b)).is_some_and(|(a, b)| Arc::ptr_eq(a.0, b.0) && a.1 == b.1)
+}
+
+fn join(pair: [&Node; 2]) -> impl Iterator<Item = (Key, Values<'_>)> {
+    let [mut left, mut right] = pair.map(|node| Places::new(node, &Key::default()).peekable());
     std::iter::from_fn(move || {
-        let keys = sides.iter_mut().filter_map(|side| Some(side.peek()?.0));
-        let key = keys.min_by_key(|key| as_numbers(key))?;
-        Some((key, sides.each_mut().map(|side| Some(side.next_if(|next| next.0 == key)?.1))))
+        while left.peek().zip(right.peek()).is_some_and(|(a, b)| are_one_record(*a, *b)) {
+            left.next();
+            right.next();
+        }
+        let keys =
+            [left.peek(), right.peek()].map(|it| it.map(|(bucket, index)| bucket.key(*index)));
+        let (key, order) = match keys {
+            [Some(a), Some(b)] => (a.min(b), as_numbers(&a).cmp(&as_numbers(&b))),
+            [Some(a), None] => (a, Ordering::Less),
+            [None, b] => (b?, Ordering::Greater),
+        };
+        let places = [left.next_if(|_| order.is_le()), right.next_if(|_| order.is_ge())];
+        Some((key, places.map(|it| it.map(|(bucket, index)| bucket.value(index)))))
     })
 }

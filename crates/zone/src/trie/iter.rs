@@ -3,19 +3,18 @@
 use std::slice;
 
 use super::Key;
-use super::bucket::Bucket;
-use super::node::{Node, STRIDE_BITS, slot};
+use super::node::{Node, Place, STRIDE_BITS, slot};
 
-/// The entries of a trie from some key on.
-pub struct Iter<'a> {
+/// Where the entries of a trie lie, from some key on.
+pub(super) struct Places<'a> {
     /// For each branch on the way down, the children that are still to come.
     later: Vec<slice::Iter<'a, Node>>,
     /// The bucket being read, and the index of its next entry.
-    current: Option<(&'a Bucket, usize)>,
+    current: Option<Place<'a>>,
 }
 
-impl<'a> Iter<'a> {
-    pub(super) fn new(mut node: &'a Node, from: &Key) -> Iter<'a> {
+impl<'a> Places<'a> {
+    pub fn new(mut node: &'a Node, from: &Key) -> Places<'a> {
         let mut later = Vec::new();
         while let Node::Branch(branch) = node {
             let slot = slot(from, later.len() * STRIDE_BITS);
@@ -26,12 +25,12 @@ impl<'a> Iter<'a> {
             Node::Bucket(bucket) => Some((bucket, bucket.search(from).0)),
             _ => None,
         };
-        Iter { later, current }
+        Places { later, current }
     }
 }
 
-impl<'a> Iterator for Iter<'a> {
-    type Item = (&'a Key, &'a [u8]);
+impl<'a> Iterator for Places<'a> {
+    type Item = Place<'a>;
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
@@ -39,7 +38,7 @@ impl<'a> Iterator for Iter<'a> {
                 && index < bucket.len()
             {
                 self.current = Some((bucket, index + 1));
-                return Some(bucket.pair(index));
+                return Some((bucket, index));
             }
             match self.later.last_mut()?.next() {
                 None => drop(self.later.pop()),

@@ -24,6 +24,7 @@
 //! A zone's trie has a [`Salt`] from level 9 on. The hash of one entry is then that of a
 //! [leaf in parts](crate::leaf), so that a proof need not show all of it.
 
+mod arena;
 mod bucket;
 mod diff;
 mod download;
@@ -35,6 +36,7 @@ mod key_filter;
 mod memo;
 mod node;
 mod overlay;
+mod packed;
 mod prefetch;
 mod prefix;
 mod rehash;
@@ -42,6 +44,7 @@ mod segment;
 mod span;
 mod transfer;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
@@ -50,14 +53,15 @@ use bytes::Bytes;
 
 use crate::leaf::Salt;
 
+pub use arena::Arena;
 pub use download::{Download, DownloadError, Summary};
 pub use excerpt::Excerpt;
 use hash::Scheme;
 pub use hash::{EMPTY_HASH, Path};
 pub(crate) use hash::{LEAF_HASH_KEY, read_at_most};
-pub use iter::Iter;
+use iter::Places;
 pub use memo::remember_hashes;
-use node::{Change, Tree};
+use node::{Change, Place, Tree};
 pub use overlay::Overlay;
 pub use prefetch::PREFETCH_KEYS;
 pub use prefix::Prefix;
@@ -80,6 +84,10 @@ const ENTRY_OVERHEAD_BYTES: usize = size_of::<Key>() + size_of::<u32>();
 const BUILD_BATCH_ENTRIES: usize = 1 << 16;
 
 /// One version of the map. Values are opaque, and meant to be at most about a megabyte.
+///
+/// An entry that lies in a packed [`Segment`] is unpacked before it is lent out, and that copy lasts as
+/// long as the `Trie` that lent it. A clone has no such copies. So whoever reads much from one version
+/// uses [`Self::scan`], an [`Arena`] of its own, or a clone that it soon drops.
 #[derive(Clone, Default)]
 pub struct Trie {
     tree: Tree,
@@ -87,6 +95,7 @@ pub struct Trie {
     catalog: Arc<Catalog>,
     /// It has moved into the segments that were added to the catalog before this number.
     moves: u64,
+    unpacked: Arena,
 }
 
 impl Trie {
@@ -146,32 +155,75 @@ impl Trie {
 
     /// The value of `key`.
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
-        self.tree.node.get(key)
+        let (bucket, index) = self.tree.node.find(key)?;
+        Some(bucket.pair(index, &mut Some(*key), &self.unpacked).1)
+    }
+
+    /// The same, of which the trie keeps no copy.
+    pub fn read(&self, key: &Key) -> Option<Cow<'_, [u8]>> {
+        self.tree.node.find(key).map(|(bucket, index)| bucket.value(index))
+    }
+
+    /// Whether `key` has a value.
+    pub fn contains(&self, key: &Key) -> bool {
+        self.tree.node.find(key).is_some()
     }
 
     /// The entry of `key`, or else the one before it: the name or its denial, in one descent.
     pub fn at_or_before(&self, key: &Key) -> Option<(&Key, &[u8])> {
-        self.tree.node.floor::<true>(0, key)
+        self.tree.node.floor::<true>(0, key).map(|(place, _)| self.lend(place))
+    }
+
+    /// The same, but the last entry comes before the first. Any copy goes into `arena`.
+    #[inline]
+    pub(crate) fn in_ring<'a>(
+        &'a self,
+        key: &Key,
+        arena: &'a Arena,
+    ) -> Option<(&'a Key, &'a [u8])> {
+        let found = self.tree.node.floor::<true>(0, key);
+        let ((bucket, index), is_exact) =
+            found.or_else(|| Some((self.tree.node.last()?, false)))?;
+        Some(bucket.pair(index, &mut is_exact.then_some(*key), arena))
     }
 
     /// The entry with the greatest key that is less than `key`. It does not wrap around.
     pub fn before(&self, key: &Key) -> Option<(&Key, &[u8])> {
-        self.tree.node.floor::<false>(0, key)
+        self.tree.node.floor::<false>(0, key).map(|(place, _)| self.lend(place))
     }
 
     /// The entry with the greatest key.
     pub fn last(&self) -> Option<(&Key, &[u8])> {
-        self.tree.node.last()
+        self.tree.node.last().map(|place| self.lend(place))
     }
 
     /// All entries, in the order of their keys.
-    pub fn iter(&self) -> Iter<'_> {
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &[u8])> {
         self.iter_from(&Key::default())
     }
 
     /// The entries from `key` on, its own included.
-    pub fn iter_from(&self, key: &Key) -> Iter<'_> {
-        Iter::new(&self.tree.node, key)
+    pub fn iter_from<'a>(
+        &'a self,
+        key: &Key,
+    ) -> impl Iterator<Item = (&'a Key, &'a [u8])> + use<'a> {
+        Places::new(&self.tree.node, key).map(|place| self.lend(place))
+    }
+
+    /// The entries under `prefix` in order, of which the trie keeps no copies.
+    pub fn scan(&self, prefix: Prefix) -> impl Iterator<Item = (Key, Cow<'_, [u8]>)> {
+        let places = Places::new(&self.tree.node, &prefix.first());
+        let places = places.take(self.span(prefix).size().entries);
+        places.map(|(bucket, index)| (bucket.key(index), bucket.value(index)))
+    }
+
+    fn lend<'a>(&'a self, (bucket, index): Place<'a>) -> (&'a Key, &'a [u8]) {
+        bucket.pair(index, &mut None, &self.unpacked)
+    }
+
+    /// How many unpacked copies it keeps.
+    pub fn unpacked_entries(&self) -> usize {
+        self.unpacked.count()
     }
 
     /// The number of entries.
@@ -201,7 +253,8 @@ impl Trie {
 
     /// The proof that `key` has its value, or `None` if it has none.
     pub fn prove(&self, key: &Key) -> Option<Path> {
-        self.get(key)?;
+        let (bucket, _) = self.tree.node.find(key)?;
+        prefetch::prefetch_records(std::iter::once((bucket, 0..bucket.len())));
         let mut siblings = Vec::with_capacity(32);
         let mut span = self.span(Prefix::ALL);
         while span.has_several() {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
+use super::arena::Arena;
 use super::bucket::{Bucket, Entry, as_numbers};
 use super::hash::Scheme;
 use super::prefetch::PREFETCH_CHANGES;
@@ -31,6 +32,9 @@ const MIN_HASHED_APART_ENTRIES: usize = 512;
 
 /// A key and its new value, if any. Lists of them are sorted, and name no key twice.
 pub(super) type Change<'a> = (&'a Key, Option<&'a [u8]>);
+
+/// A bucket, and the index of one of its entries.
+pub(super) type Place<'a> = (&'a Bucket, usize);
 
 /// How much lies under a node.
 #[derive(Clone, Copy, Default)]
@@ -100,7 +104,8 @@ impl Node {
         }
     }
 
-    pub fn get(&self, key: &Key) -> Option<&[u8]> {
+    /// The place of `key`.
+    pub fn find(&self, key: &Key) -> Option<Place<'_>> {
         let (mut node, mut depth) = (self, 0);
         while let Node::Branch(branch) = node {
             node = &branch.children[slot(key, depth)];
@@ -108,30 +113,36 @@ impl Node {
         }
         let Node::Bucket(bucket) = node else { return None };
         let (index, found) = bucket.search(key);
-        found.then(|| bucket.pair(index).1)
+        found.then_some((bucket, index))
     }
 
-    /// The last entry before `key`, or at it if `INCLUSIVE`.
-    pub fn floor<const INCLUSIVE: bool>(&self, depth: usize, key: &Key) -> Option<(&Key, &[u8])> {
+    /// The last entry before `key`, or at it if `INCLUSIVE`, and whether it is at it.
+    pub fn floor<const INCLUSIVE: bool>(
+        &self,
+        depth: usize,
+        key: &Key,
+    ) -> Option<(Place<'_>, bool)> {
         match self {
             Node::Empty => None,
             Node::Bucket(bucket) => {
                 let (less, found) = bucket.search(key);
                 let index = (less + usize::from(INCLUSIVE && found)).checked_sub(1)?;
-                Some(bucket.pair(index))
+                Some(((bucket, index), INCLUSIVE && found))
             }
             Node::Branch(branch) => {
                 let slot = slot(key, depth);
                 let below = branch.children[slot].floor::<INCLUSIVE>(depth + STRIDE_BITS, key);
-                below.or_else(|| branch.children[..slot].iter().rev().find_map(Node::last))
+                below.or_else(|| {
+                    Some((branch.children[..slot].iter().rev().find_map(Node::last)?, false))
+                })
             }
         }
     }
 
-    pub fn last(&self) -> Option<(&Key, &[u8])> {
+    pub fn last(&self) -> Option<Place<'_>> {
         match self {
             Node::Empty => None,
-            Node::Bucket(bucket) => Some(bucket.pair(bucket.len() - 1)),
+            Node::Bucket(bucket) => Some((bucket, bucket.len() - 1)),
             Node::Branch(branch) => branch.children.iter().rev().find_map(Node::last),
         }
     }
@@ -139,7 +150,7 @@ impl Node {
     /// The result has stale hashes, until [`Tree::of`] takes it.
     pub fn apply(&self, depth: usize, changes: &[Change], scheme: Scheme) -> Node {
         let Node::Branch(branch) = self else {
-            return Node::build(depth, &merge(self.entries(), changes), scheme);
+            return Node::build(depth, &merge(self.entries(&Arena::default()), changes), scheme);
         };
         let apply = |slot: usize, group: &[Change]| {
             let (child, depth) = (&branch.children[slot], depth + STRIDE_BITS);
@@ -183,9 +194,9 @@ impl Node {
     }
 
     /// The entries of a node that is not a branch.
-    fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+    fn entries<'a>(&'a self, arena: &'a Arena) -> impl Iterator<Item = Entry<'a>> {
         let bucket = if let Node::Bucket(bucket) = self { Some(bucket) } else { None };
-        bucket.into_iter().flat_map(|bucket| bucket.entries(0..bucket.len()))
+        bucket.into_iter().flat_map(|bucket| bucket.entries(0..bucket.len(), arena))
     }
 
     /// The number of entries, but 2 for any branch: all that hashing asks, at no cache miss.
@@ -202,7 +213,9 @@ impl Node {
         if let Node::Branch(branch) = self {
             return Tree { node: branch.children[at].clone(), hash: branch.hashes[FAN_OUT + at] };
         }
-        let entries: Vec<Entry> = self.entries().filter(|e| slot(e.key, depth) == at).collect();
+        let arena = Arena::default();
+        let entries: Vec<Entry> =
+            self.entries(&arena).filter(|e| slot(e.key, depth) == at).collect();
         Tree::of(Node::build(depth + STRIDE_BITS, &entries, scheme), depth + STRIDE_BITS, scheme)
     }
 }
@@ -210,7 +223,7 @@ impl Node {
 impl Tree {
     /// Calculates the stale hashes under `node`.
     pub fn of(mut node: Node, depth: usize, scheme: Scheme) -> Tree {
-        Tree { hash: rehash::nodes(vec![&mut node], depth, scheme)[0], node }
+        Tree { hash: rehash::node(&mut node, depth, scheme), node }
     }
 
     pub fn apply(&self, changes: &[Change], scheme: Scheme) -> Tree {
@@ -287,7 +300,8 @@ impl Branch {
         }
         if branch.size.fits_bucket() {
             // Then so does each child, and none is a branch.
-            let entries: Vec<Entry> = branch.children.iter().flat_map(Node::entries).collect();
+            let arena = Arena::default();
+            let entries = Vec::from_iter(branch.children.iter().flat_map(|it| it.entries(&arena)));
             return Node::build(depth, &entries, scheme);
         }
         Node::Branch(copy)

@@ -4,8 +4,10 @@
 //! depend on each other, so if all take each step together, their waits overlap.
 
 use std::hint::black_box;
+use std::ops::Range;
 use std::sync::Arc;
 
+use super::bucket::Bucket;
 use super::node::{Branch, Change, Node, STRIDE_BITS, slot};
 use super::{KEY_BITS, Key, Trie};
 
@@ -44,18 +46,29 @@ impl Trie {
                 _ => None,
             })
         };
-        touch(buckets().map(|(bucket, _)| bucket.rows().as_flattened()));
-        let mut values = [[].as_slice(); PREFETCH_KEYS];
-        for (value, (bucket, key)) in values.iter_mut().zip(buckets()) {
-            let (less, found) = bucket.search(key);
-            if (found || wants_neighbours)
-                && let Some(index) = (less + usize::from(found)).checked_sub(1)
-            {
-                *value = bucket.pair(index).1;
-            }
+        touch(buckets().map(|(bucket, _)| bucket.row_bytes()));
+        let mut places = [None; PREFETCH_KEYS];
+        for (place, (bucket, key)) in places.iter_mut().zip(buckets()) {
+            let (less, found) = bucket.search_roughly(key);
+            let index = (less + usize::from(found)).checked_sub(1);
+            *place = index.filter(|_| found || wants_neighbours).map(|index| (bucket, index));
         }
-        touch(values.into_iter().map(|value| &value[..value.len().min(MAX_VALUE_BYTES)]));
+        let places = places.iter().flatten();
+        let own = places.clone().filter(|(bucket, index)| bucket.origin(*index).is_none());
+        let values = own.map(|(bucket, index)| bucket.own(*index).1);
+        touch(values.map(|value| &value[..value.len().min(MAX_VALUE_BYTES)]));
+        prefetch_records(places.map(|&(bucket, index)| (bucket, index..index + 1)));
     }
+}
+
+/// Makes it faster to unpack these entries of each bucket.
+pub(super) fn prefetch_records<'a>(all: impl Iterator<Item = (&'a Bucket, Range<usize>)> + Clone) {
+    let in_segments =
+        all.filter(|it| matches!(it.0, Bucket::Packed { .. } | Bucket::Patched { .. }));
+    let origins = in_segments.flat_map(|(bucket, range)| range.filter_map(|at| bucket.origin(at)));
+    let records = origins.clone().map(|(mapping, index)| mapping.record_to_prefetch(index));
+    touch(records.map(|record| &record[..record.len().min(MAX_VALUE_BYTES)]));
+    touch(origins.map(|(mapping, index)| mapping.servers_to_prefetch(index)));
 }
 
 impl Node {
@@ -71,6 +84,10 @@ impl Node {
                 Node::Empty => &[],
                 Node::Bucket(bucket) => bucket.as_bytes(),
                 Node::Branch(branch) => branch.hashes.as_flattened(),
+            }));
+            prefetch_records(nodes().filter_map(|node| match node {
+                Node::Bucket(bucket) => Some((bucket, 0..bucket.len())),
+                _ => None,
             }));
             for node in nodes() {
                 if let Node::Branch(branch) = node {

@@ -5,20 +5,39 @@
 
 use std::sync::Arc;
 
+use super::arena::Arena;
 use super::hash::Scheme;
 use super::node::{Branch, FAN_OUT, Node, STRIDE_BITS};
 use super::span::Span;
 use super::{EMPTY_HASH, Hash, hash};
 
-/// The hashes of nodes at `depth`. No branch under them is stale afterwards.
-pub(super) fn nodes(mut nodes: Vec<&mut Node>, depth: usize, scheme: Scheme) -> Vec<Hash> {
-    branches(nodes.iter_mut().filter_map(|node| stale_branch(node)).collect(), depth, scheme);
-    spans(&nodes.iter().map(|node| Span::of(node, depth)).collect::<Vec<_>>(), scheme)
+/// Gives the hashes of spans, as [`spans`] does.
+type Hasher<'a> = &'a dyn Fn(&[Span]) -> Vec<Hash>;
+
+/// The hash of a node at `depth`. No branch under it is stale afterwards.
+pub(super) fn node(node: &mut Node, depth: usize, scheme: Scheme) -> Hash {
+    nodes(vec![node], depth, &|all| spans(all, scheme))[0]
+}
+
+fn nodes(mut nodes: Vec<&mut Node>, depth: usize, hasher: Hasher) -> Vec<Hash> {
+    branches(nodes.iter_mut().filter_map(|node| stale_branch(node)).collect(), depth, hasher);
+    hasher(&nodes.iter().map(|node| Span::of(node, depth)).collect::<Vec<_>>())
 }
 
 /// Brings `node` up to date if it is a branch. A bucket's hash is kept by its parent.
 pub(super) fn branch(node: &mut Node, depth: usize, scheme: Scheme) {
-    branches(stale_branch(node).into_iter().collect(), depth, scheme);
+    branches(stale_branch(node).into_iter().collect(), depth, &|all| spans(all, scheme));
+}
+
+/// The same, if all its buckets are of one packed segment, whose records have the hashes `leaves`.
+pub(super) fn packed_branch(node: &mut Node, depth: usize, leaves: &[Hash]) {
+    let first = |span: &Span| match span {
+        Span::Entries { bucket, start, .. } => bucket.origin(*start).expect("it is packed").1,
+        Span::Empty | Span::Children { .. } => 0,
+    };
+    let hasher =
+        |all: &[Span]| above_leaves(&Vec::from_iter(all.iter().map(|it| (*it, first(it)))), leaves);
+    branches(stale_branch(node).into_iter().collect(), depth, &hasher);
 }
 
 fn stale_branch(node: &mut Node) -> Option<&mut Branch> {
@@ -35,7 +54,7 @@ fn places(stale: [bool; 2 * FAN_OUT], width: usize) -> impl Iterator<Item = usiz
     (width..2 * width).filter(move |place| stale[*place])
 }
 
-fn branches(mut branches: Vec<&mut Branch>, depth: usize, scheme: Scheme) {
+fn branches(mut branches: Vec<&mut Branch>, depth: usize, hasher: Hasher) {
     if branches.is_empty() {
         return;
     }
@@ -44,7 +63,7 @@ fn branches(mut branches: Vec<&mut Branch>, depth: usize, scheme: Scheme) {
         let all = all.iter_mut().zip(&stale[FAN_OUT..]);
         children.extend(all.filter_map(|(child, is_stale)| is_stale.then_some(child)));
     }
-    let mut hashes = nodes(children, depth + STRIDE_BITS, scheme).into_iter();
+    let mut hashes = nodes(children, depth + STRIDE_BITS, hasher).into_iter();
     for branch in &mut branches {
         for (place, hash) in places(branch.stale, FAN_OUT).zip(&mut hashes) {
             branch.hashes[place] = hash;
@@ -84,11 +103,12 @@ pub(super) fn span(span: Span, scheme: Scheme) -> Hash {
 
 /// As [`span`], for each of `all`. All their leaves are hashed as one batch.
 pub(super) fn spans(all: &[Span], scheme: Scheme) -> Vec<Hash> {
+    let arena = Arena::default();
     let mut entries = Vec::with_capacity(FAN_OUT * all.len().min(FAN_OUT));
     let all = Vec::from_iter(all.iter().map(|span| {
         let first = entries.len();
         if let Span::Entries { bucket, start, end, .. } = *span {
-            entries.extend(bucket.entries(start..end));
+            entries.extend(bucket.entries(start..end, &arena));
         }
         (*span, first)
     }));

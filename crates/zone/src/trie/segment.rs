@@ -1,5 +1,5 @@
 //! The entries under one prefix, laid out so that a trie can use them where they lie, as in a file
-//! that several processes have mapped.
+//! that several processes have mapped. Those of a salted trie are [packed](super::packed). Any other's are:
 //!
 //! ```text
 //! for each bucket, in order:  entries: u8  rows  values
@@ -15,16 +15,18 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 
-use super::bucket::{Bucket, Mapping};
-use super::hash::Scheme;
-use super::node::{Branch, Change, Node, STRIDE_BITS, Tree, slot};
-use super::{Prefix, Salt, Trie, rehash};
+use super::bucket::{Bucket, Entry};
+use super::node::{Branch, Change, Node, STRIDE_BITS, Size, Tree, slot};
+use super::packed::{self, Mapping};
+use super::{ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, Salt, Trie, hash, rehash};
 
 /// Keys that collide cost a branch for every four bits. Those of a segment may take this many
-/// times its length, where hashed keys take a fifth of it at most.
+/// times its length, where hashed keys take half of it at most.
 const MAX_BRANCH_RATIO: usize = 2;
 /// For the way down to a long prefix, and for small segments.
 const FREE_BRANCHES: usize = 4096;
+/// A multiple of the lanes in which hashes are made.
+const HASHED_AT_ONCE: usize = 64;
 /// One [`Trie::apply`] moves into no more segments than this.
 const MAX_MOVES: usize = 64;
 
@@ -42,20 +44,19 @@ impl Segment {
     /// Checks the layout of `bytes` from anywhere, and hashes them. Its buckets lie in those bytes.
     /// The `name` is the caller's.
     pub fn decode(name: u64, prefix: Prefix, bytes: Bytes, salt: Option<Salt>) -> Option<Segment> {
-        let (length, mapping) = (bytes.len(), Arc::new(Mapping(bytes)));
-        let (mut buckets, mut offset) = (Vec::<Bucket>::new(), 0);
-        while offset < length {
-            let bucket = Bucket::mapped(&mapping, offset)?;
-            let [first, last] = [0, bucket.len() - 1].map(|index| bucket.key(index));
-            let follows = buckets.last().is_none_or(|it| it.key(it.len() - 1) < first);
-            if !(follows && prefix.contains(first) && prefix.contains(last)) {
-                return None;
-            }
-            offset += 1 + bucket.size_bytes();
-            buckets.push(bucket);
+        let length = bytes.len();
+        let (mapping, buckets, hashes) = match &salt {
+            Some(salt) => packed_buckets(bytes, salt)?,
+            None => plain_buckets(bytes)?,
+        };
+        let ends = buckets.first().zip(buckets.last());
+        if ends.is_some_and(|(a, z)| {
+            !(prefix.contains(&a.key(0)) && prefix.contains(&z.key(z.len() - 1)))
+        }) {
+            return None;
         }
         let mut branches = FREE_BRANCHES + MAX_BRANCH_RATIO * length / size_of::<Branch>();
-        let node = assemble(&buckets, 0, &mut branches, salt.as_ref())?;
+        let node = assemble(&buckets, 0, &mut branches, hashes.as_deref())?;
         let entries = Trie::of(Tree::of(node, 0, salt.as_ref()), salt);
         Some(Segment { name, prefix, entries, mapping: Some(Arc::downgrade(&mapping)) })
     }
@@ -86,28 +87,95 @@ impl Segment {
     }
 }
 
+/// A segment's bytes, its buckets, and if it is packed, the hash of each entry.
+type Cut = (Arc<Mapping>, Vec<Bucket>, Option<Vec<Hash>>);
+
+fn plain_buckets(bytes: Bytes) -> Option<Cut> {
+    let (length, mapping) = (bytes.len(), Arc::new(Mapping::plain(bytes)));
+    let (mut buckets, mut offset) = (Vec::<Bucket>::new(), 0);
+    while offset < length {
+        let bucket = Bucket::mapped(&mapping, offset)?;
+        buckets.last().is_none_or(|it| it.key(it.len() - 1) < bucket.key(0)).then_some(())?;
+        offset += 1 + bucket.size_bytes();
+        buckets.push(bucket);
+    }
+    Some((mapping, buckets, None))
+}
+
+fn packed_buckets(bytes: Bytes, salt: &Salt) -> Option<Cut> {
+    /// Cuts as [`Node::build`] would. The `entries` are those from the record `first` on.
+    fn cut(
+        mapping: &Arc<Mapping>,
+        mut first: usize,
+        entries: &[(Key, usize)],
+        depth: usize,
+        out: &mut Vec<Bucket>,
+    ) {
+        let bytes = entries.iter().map(|(_, length)| ENTRY_OVERHEAD_BYTES + length).sum();
+        if (Size { entries: entries.len(), bytes }).fits_bucket() {
+            let (mapping, len) = (mapping.clone(), entries.len() as u8);
+            return out.push(Bucket::Packed {
+                mapping,
+                first: first as u32,
+                size: bytes as u32,
+                len,
+            });
+        }
+        for group in entries.chunk_by(|a, b| slot(&a.0, depth) == slot(&b.0, depth)) {
+            cut(mapping, first, group, depth + STRIDE_BITS, out);
+            first += group.len();
+        }
+    }
+    let (mut entries, mut hashes, mut values) = (Vec::new(), Vec::new(), Vec::new());
+    // Each is hashed while it is unpacked, and still in the processor's cache.
+    let mut hash_rest = |entries: &[(Key, usize)], values: &mut Vec<u8>| {
+        let (rest, mut unread) = (entries[hashes.len()..].iter(), &values[..]);
+        let rest =
+            rest.map_while(|(key, length)| Some(Entry::new(key, unread.split_off(..*length)?)));
+        hashes.extend(hash::leaves(&Vec::from_iter(rest), Some(salt)));
+        values.clear();
+    };
+    let mapping = Arc::new(Mapping::packed(bytes, |key, value| {
+        entries.push((*key, value.len()));
+        values.extend_from_slice(value);
+        if entries.len() % HASHED_AT_ONCE == 0 {
+            hash_rest(&entries, &mut values);
+        }
+    })?);
+    hash_rest(&entries, &mut values);
+    let mut buckets = Vec::new();
+    if !entries.is_empty() {
+        cut(&mapping, 0, &entries, 0, &mut buckets);
+    }
+    Some((mapping, buckets, Some(hashes)))
+}
+
 /// The node over sorted `buckets`, if [`Node::build`] would have made just these buckets.
 fn assemble(
     buckets: &[Bucket],
     depth: usize,
     branches_left: &mut usize,
-    scheme: Scheme,
+    hashes: Option<&[Hash]>,
 ) -> Option<Node> {
     if let [bucket] = buckets {
         return Some(Node::Bucket(bucket.clone())).filter(|node| node.size().fits_bucket());
     }
     *branches_left = branches_left.checked_sub(1)?;
-    let slot_of = |bucket: &Bucket| slot(bucket.key(0), depth);
-    if buckets.iter().any(|it| slot(it.key(it.len() - 1), depth) != slot_of(it)) {
+    let slot_at = |it: &Bucket, index| slot(&it.key_up_to(index, depth + STRIDE_BITS), depth);
+    let slot_of = |bucket: &Bucket| slot_at(bucket, 0);
+    if buckets.iter().any(|it| slot_at(it, it.len() - 1) != slot_of(it)) {
         return None;
     }
     let child = |group: &[Bucket]| {
-        Some((slot_of(&group[0]), assemble(group, depth + STRIDE_BITS, branches_left, scheme)?))
+        Some((slot_of(&group[0]), assemble(group, depth + STRIDE_BITS, branches_left, hashes)?))
     };
     let children: Option<Vec<_>> =
         buckets.chunk_by(|a, b| slot_of(a) == slot_of(b)).map(child).collect();
-    let mut node = Branch::EMPTY.with(depth, children?, scheme);
-    rehash::branch(&mut node, depth, scheme);
+    let mut node = Branch::EMPTY.with(depth, children?, None);
+    match hashes {
+        Some(hashes) => rehash::packed_branch(&mut node, depth, hashes),
+        None => rehash::branch(&mut node, depth, None),
+    }
     matches!(node, Node::Branch(_)).then_some(node)
 }
 
@@ -196,6 +264,9 @@ impl Trie {
                 Node::Branch(branch) => branch.children.iter().for_each(|child| write(child, out)),
             }
         }
+        if self.salt.is_some() {
+            return packed::write(self.scan(prefix), out);
+        }
         let part = self.only(prefix);
         out.reserve(part.size_bytes() as usize + part.len());
         write(&part.tree.node, out);
@@ -211,7 +282,7 @@ impl Trie {
         };
         let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
         let listed = Listed { count, segments: (0..).zip(segments).collect(), ..Listed::default() };
-        Trie { tree, salt, catalog: Arc::new(Catalog(listed.into())), moves: count }
+        Trie { catalog: Arc::new(Catalog(listed.into())), moves: count, ..Trie::of(tree, salt) }
     }
 
     /// Adds a segment to those of this trie and all its versions, in place of any that it overlaps.
@@ -284,7 +355,8 @@ impl Trie {
         let mut trie = self.clone();
         for (number, segment) in new {
             let own = trie.only(segment.prefix);
-            let changes = segment.entries.diff(&own).map(|(key, [_, value])| (key, value));
+            let changes = Vec::from_iter(segment.entries.diff(&own));
+            let changes = changes.iter().map(|(key, [_, value])| (key, value.as_deref()));
             let moved =
                 segment.entries.tree.apply(&Vec::<Change>::from_iter(changes), self.scheme());
             trie.tree = trie.tree.graft(0, segment.prefix, &moved, self.scheme());

@@ -1,8 +1,8 @@
 //! The trie seen as the binary tree that defines its hash, whatever the layout in memory.
 
+use super::arena::Arena;
 use super::bucket::Bucket;
 use super::node::{Branch, FAN_OUT, Node, STRIDE_BITS, Size};
-use super::prefix::bit;
 
 /// The entries under one prefix.
 #[derive(Clone, Copy)]
@@ -37,7 +37,7 @@ impl<'a> Span<'a> {
         match self {
             Span::Empty => [Span::Empty; 2],
             Span::Entries { bucket, start, end, depth } => {
-                let middle = (start..end).find(|i| bit(bucket.key(*i), depth) == 1).unwrap_or(end);
+                let middle = (start..end).find(|i| bucket.bit(*i, depth) == 1).unwrap_or(end);
                 [(start, middle), (middle, end)].map(|(start, end)| match end - start {
                     0 => Span::Empty,
                     _ => Span::Entries { bucket, start, end, depth: depth + 1 },
@@ -64,7 +64,7 @@ impl<'a> Span<'a> {
         match self {
             Span::Empty => Size::default(),
             Span::Entries { bucket, start, end, .. } => {
-                bucket.entries(start..end).map(|entry| Size::of_entry(&entry)).sum()
+                bucket.entries(start..end, &Arena::default()).map(|it| Size::of_entry(&it)).sum()
             }
             Span::Children { branch, place, .. } => {
                 branch.children_at(place).iter().map(Node::size).sum()

@@ -212,17 +212,13 @@ impl Trie {
     /// little-endian) and the value.
     pub fn chunk(&self, prefix: Prefix) -> Vec<u8> {
         let mut chunk = Vec::with_capacity(self.chunk_bytes(prefix));
-        self.entries_under(prefix).for_each(|entry| put_entry(&mut chunk, entry));
+        self.scan(prefix).for_each(|(key, value)| put_entry(&mut chunk, (&key, &value)));
         chunk
-    }
-
-    fn entries_under(&self, prefix: Prefix) -> impl Iterator<Item = (&Key, &[u8])> {
-        self.iter_from(&prefix.first()).take(self.span(prefix).size().entries)
     }
 
     /// A digest of each entry under `prefix`, with which to ask for the part whose hash is `wanted`.
     pub fn digests(&self, prefix: Prefix, wanted: &Hash) -> impl Iterator<Item = u64> {
-        self.entries_under(prefix).map(|entry| digest(wanted, entry))
+        self.scan(prefix).map(|(key, value)| digest(wanted, (&key, &value)))
     }
 
     /// For a receiver with these `digests`: which of its entries are gone or changed, by position,
@@ -230,7 +226,8 @@ impl Trie {
     pub fn patch(&self, prefix: Prefix, digests: &[u64]) -> (Vec<u32>, Vec<u8>) {
         let (hash, mut chunk) = (self.hash_of(prefix), Vec::new());
         let mut unmatched: HashSet<u64> = digests.iter().copied().collect();
-        for entry in self.entries_under(prefix) {
+        for (key, value) in self.scan(prefix) {
+            let entry = (&key, &value[..]);
             if !unmatched.remove(&digest(&hash, entry)) {
                 put_entry(&mut chunk, entry);
             }
@@ -247,9 +244,9 @@ impl Trie {
         stale: &[u32],
         chunk: &[u8],
     ) -> Result<Subtree, ChunkError> {
-        let own = (0..).zip(self.entries_under(prefix));
+        let own = (0..).zip(self.scan(prefix));
         let gone = own.filter(|(position, _)| stale.binary_search(position).is_ok());
-        let mut changes: Changes = gone.map(|(_, (key, _))| (*key, None)).collect();
+        let mut changes: Changes = gone.map(|(_, (key, _))| (key, None)).collect();
         let new = entries(prefix, chunk)?.into_iter();
         changes.extend(new.map(|entry| (*entry.key, Some(entry.value.to_vec().into()))));
         Ok(self.clone().changed(&changes).subtree(prefix))

@@ -179,7 +179,7 @@ struct Noting<'a>(&'a Snapshot, RefCell<Vec<(Key, Key, Vec<u8>)>>);
 
 impl Leaves for Noting<'_> {
     fn at_or_covering(&self, hash: &Key) -> Option<(&Key, &[u8])> {
-        let (key, leaf) = self.0.at_or_covering(hash)?;
+        let (key, leaf) = self.0.trie().at_or_covering(hash)?;
         self.1.borrow_mut().push((*hash, *key, leaf.to_vec()));
         Some((key, leaf))
     }

@@ -9,6 +9,7 @@ mod import;
 mod leaf;
 mod loadable;
 mod messages;
+mod packed;
 mod proofs;
 mod seal;
 mod trie;

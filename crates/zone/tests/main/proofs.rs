@@ -18,12 +18,13 @@ use crate::zones::name;
 const NO_BOOKS: Hash = [0; 32];
 
 fn prove(zone: &Snapshot, query: &[u8]) -> Proof {
-    let reading = Reading::of(zone.answerer(), zone, &Query::parse(query).unwrap()).unwrap();
+    let leaves = zone.leaves();
+    let reading = Reading::of(&leaves, &Query::parse(query).unwrap()).unwrap();
     reading.prove(zone, NO_BOOKS, &[]).unwrap()
 }
 
 fn digest(zone: &Snapshot, query: &[u8]) -> Hash {
-    Reading::of(zone.answerer(), zone, &Query::parse(query).unwrap()).unwrap().digest()
+    Reading::of(&zone.leaves(), &Query::parse(query).unwrap()).unwrap().digest()
 }
 
 fn verifier(zone: &Snapshot) -> Verifier {
@@ -325,7 +326,8 @@ fn a_digest_changes_exactly_when_a_fact_of_its_answer_is_touched() {
     assert!(children(&old) != children(&new) && !unsigned.touched().contains(&Fact::Records(apex)));
     let mut seen = [0, 0];
     for question in questions(&old) {
-        let reading = Reading::of(old.answerer(), &old, &Query::parse(&question).unwrap()).unwrap();
+        let leaves = old.leaves();
+        let reading = Reading::of(&leaves, &Query::parse(&question).unwrap()).unwrap();
         let touched = reading.facts().iter().any(|fact| unsigned.touched().contains(fact));
         assert_eq!(digest(&old, &question) != digest(&new, &question), touched);
         seen[usize::from(touched)] += 1;
@@ -377,7 +379,8 @@ fn the_vectors_of_the_document_hold() {
     let question = dnssec("www.shop.quill.", Rtype::A);
     let query = Query::parse(&question).unwrap();
     let asked = Ask { wants: Wants::ProofAndRoster, min_height: 800 }.query(7, &query);
-    let reading = Reading::of(zone.answerer(), &zone, &query).unwrap();
+    let leaves = zone.leaves();
+    let reading = Reading::of(&leaves, &query).unwrap();
     let proof = reading.prove(&zone, books, &roster).unwrap();
     let witness = Attestation { height: 812, digest: reading.digest() };
     let vectors = [

@@ -717,7 +717,7 @@ async fn no_old_address_is_passed_on_that_an_earlier_proof_had_no_room_for() {
     };
     let (hash, any) = (|owner: &str| nsec3::hash(name(owner).as_slice()), zone(10, "x.quill."));
     let is_denied_by_big = |owner: &String| {
-        *any.snapshot.at_or_covering(&hash(owner)).unwrap().0 == hash("big.quill.")
+        *any.snapshot.leaves().at_or_covering(&hash(owner)).unwrap().0 == hash("big.quill.")
     };
     let absent = (0..).map(|number| format!("x{number}.quill.")).find(is_denied_by_big).unwrap();
     let stage = Stage::new(&[1, 2, 3]);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use septet_zone::trie::{Changes, Key, Prefix, Segment, Trie};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 /// Segments are merged when together they have only one part in so many of the largest size.
 const MERGE_RATIO: usize = 4;
@@ -29,7 +29,11 @@ impl Part {
     pub fn changes(&self, zone: &Trie) -> Option<Changes> {
         let now = zone.only(self.prefix);
         let differences = self.segment.as_ref()?.entries().diff(&now);
-        Some(differences.map(|(key, [_, new])| (*key, new.map(Bytes::copy_from_slice))).collect())
+        Some(
+            differences
+                .map(|(key, [_, new])| (key, new.as_deref().map(Bytes::copy_from_slice)))
+                .collect(),
+        )
     }
 }
 
@@ -82,6 +86,6 @@ impl Layout {
 }
 
 fn changed_bytes(old: &Trie, new: &Trie) -> usize {
-    let length = |value: Option<&[u8]>| value.map_or(0, <[u8]>::len);
+    let length = |value: Option<Cow<[u8]>>| value.map_or(0, |it| it.len());
     old.diff(new).map(|(_, [old, new])| CHANGE_BYTES + length(old).max(length(new))).sum()
 }

@@ -1,21 +1,23 @@
-//! What a name costs in each form of a zone: `leaf-costs NAMES DS_PERCENT [simple]`.
+//! What a name costs in each form of a zone: `septet-lab zone 2000000 --ds-percent 5 | leaf-costs`.
 //!
-//! It imports the lab's zone and gives it blank signatures. Each time is the first decile of many
+//! It imports the zone `quill.` and gives it blank signatures. Each time is the first decile of many
 //! batches on one core, so that it also holds on a busy machine. See `journal/private-proofs.md`.
 
 use bytes::Bytes;
 use domain::base::Rtype;
-use rand::RngExt;
-use septet_lab::zone::{Makeup, Shape, Zone, dice};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use septet_zone::{
-    Draft, Name, Owner, Snapshot, Trie, Validity,
+    Draft, Leaf, Name, Owner, Snapshot, Trie, Validity,
     answer::{Query, Reply, Transport},
     import,
     proof::{Body, Reading, Verifier},
     testing::{LocalSigner, SALT},
     trie::{Changes, Prefix, Segment, remember_hashes},
 };
-use std::{hint::black_box, process::ExitCode, sync::Arc, time::Instant};
+use std::{hint::black_box, sync::Arc, time::Instant};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const VALIDITY: Validity = Validity { inception: 0, expiration: 1 << 30 };
 const BATCHES: usize = 200;
@@ -33,13 +35,13 @@ fn time_us(mut work: impl FnMut(usize)) -> f64 {
     times.select_nth_unstable(BATCHES / 10).1.as_secs_f64() * 1e6 / BATCH as f64
 }
 
-fn question(name: &str) -> Vec<u8> {
-    let (name, qtype): (Name, _) = (name.parse().unwrap(), Rtype::A.to_int().to_be_bytes());
+fn question(name: &[u8]) -> Vec<u8> {
+    let qtype = Rtype::A.to_int().to_be_bytes();
     let dnssec_ok = [0, 0, 41, 4, 208, 0, 0, 0x80, 0, 0, 0];
-    [&[0, 7, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1], name.as_slice(), &qtype, &[0, 1], &dnssec_ok].concat()
+    [&[0, 7, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1], name, &qtype, &[0, 1], &dnssec_ok].concat()
 }
 
-fn time_queries(kind: &str, zone: &Snapshot, mut draw: impl FnMut() -> String) {
+fn time_queries(kind: &str, zone: &Snapshot, mut draw: impl FnMut() -> Vec<u8>) {
     let mut questions = || Vec::from_iter((0..BATCHES * BATCH).map(|_| question(&draw())));
     let mut buffer = [0; 1232];
     let asked = questions();
@@ -47,13 +49,14 @@ fn time_queries(kind: &str, zone: &Snapshot, mut draw: impl FnMut() -> String) {
         let asked = &asked[batch * BATCH..][..BATCH];
         zone.prefetch(asked.iter().filter_map(|it| zone.first_key(it)));
         for query in asked.iter().filter_map(|it| Query::parse(it)) {
+            let leaves = zone.leaves();
             let mut reply = Reply::new(&query, Transport::Udp, &mut buffer);
-            zone.answerer().answer(zone, &mut reply);
+            zone.answerer().answer(&leaves, &mut reply);
             black_box(reply.finish());
         }
     });
     let read = |question: &[u8], take: &mut dyn FnMut(Reading)| {
-        take(Reading::of(zone.answerer(), zone, &Query::parse(question).unwrap()).unwrap());
+        take(Reading::of(&zone.leaves(), &Query::parse(question).unwrap()).unwrap());
     };
     let asked = questions();
     let digest = time_us(|batch| {
@@ -86,17 +89,18 @@ fn time_queries(kind: &str, zone: &Snapshot, mut draw: impl FnMut() -> String) {
     );
 }
 
-fn time_all(form: &str, recipe: &Zone, trie: &Trie) {
-    let (signer, origin) = (LocalSigner::new(VALIDITY), recipe.origin.parse().unwrap());
-    let (seal, dice) = (signer.seal(&origin, trie, 1), &mut dice(1, 0, 0));
+fn time_all(form: &str, names: &[Vec<u8>], trie: &Trie) {
+    let (signer, origin) = (LocalSigner::new(VALIDITY), "quill.".parse().unwrap());
+    let (seal, dice) = (signer.seal(&origin, trie, 1), &mut StdRng::seed_from_u64(1));
     let zone = Snapshot::new(origin, signer.key(), trie.clone(), seal);
     println!("{form}");
-    time_queries("referral", &zone, || recipe.name(dice.random_range(0..recipe.size)));
-    time_queries("denial", &zone, || recipe.name(recipe.size + dice.random_range(0..1 << 24)));
+    time_queries("referral", &zone, || names.choose(dice).unwrap().clone());
+    time_queries("denial", &zone, || {
+        format!("\x09q{:08x}\x05quill\0", dice.random::<u32>()).into()
+    });
     let mut change = |_| {
-        let name: Name = recipe.name(dice.random_range(0..recipe.size)).parse().unwrap();
-        let key = septet_zone::nsec3::hash(name.as_slice());
-        let mut value = trie.clone().get(&key).unwrap().to_vec();
+        let key = septet_zone::nsec3::hash(names.choose(dice).unwrap());
+        let mut value = trie.read(&key).unwrap().into_owned();
         value[4] ^= 1;
         (key, Some(Bytes::from(value)))
     };
@@ -132,30 +136,16 @@ fn in_segments(trie: &Trie) -> Trie {
     Trie::from_segments(segments)
 }
 
-fn main() -> ExitCode {
-    septet::process::main(|| {
-        run();
-        Ok(ExitCode::SUCCESS)
-    })
-}
-
-fn run() {
-    let argument = |at| std::env::args().nth(at);
-    let (size, ds_percent) =
-        argument(1).zip(argument(2)).expect("usage: NAMES DS_PERCENT [simple]");
-    let makeup =
-        Makeup { ds_percent: ds_percent.parse().ok(), shape: argument(3).map(|_| Shape::Simple) };
-    let (recipe, mut text) = (Zone { makeup, ..Zone::new(size.parse().unwrap()) }, Vec::new());
-    recipe.write(&mut text).unwrap();
-    let origin: Name = recipe.origin.parse().unwrap();
-    let owners = &mut dice(1, 1, 0);
-    let owners =
-        Vec::from_iter((0..=u16::MAX).map(|_| Owner(1 + septet_lab::zone::zipf(owners, 2_000))));
+fn main() {
+    // 2,000 registrars, by Zipf's law.
     let owner = |name: &Name| {
-        owners[usize::from(u16::from_le_bytes([name.as_slice()[1], name.as_slice()[3]]))]
+        let share = f64::from(septet_zone::nsec3::hash(name.as_slice())[19]) / 256.0;
+        Owner(2_000_f64.powf(share) as u32)
     };
-    let (mut plain, mut from) =
-        (import(&origin, "", &text[..], owner).unwrap().trie, Some([0; 20]));
+    let (origin, file): (Name, _) =
+        ("quill.".parse().unwrap(), std::io::BufReader::new(std::io::stdin()));
+    let (mut plain, mut from) = (import(&origin, "", file, owner).unwrap().trie, Some([0; 20]));
+    let names = Vec::from_iter(plain.iter().map(|(_, leaf)| Leaf::new(leaf).name().to_vec()));
     while let Some(first) = from {
         let mut draft = Draft::new(origin.clone(), plain.clone());
         from = draft.renew(&first, None, 1 << 16);
@@ -163,12 +153,12 @@ fn run() {
         plain = plain.apply(&batch.signed(&plain, &vec![[7; 64]; batch.messages().len()]));
     }
     remember_hashes();
-    time_all("whole leaves, on the heap", &recipe, &plain);
+    time_all("whole leaves, on the heap", &names, &plain);
     let mapped = in_segments(&plain);
-    time_all("whole leaves, in segments", &recipe, &mapped);
+    time_all("whole leaves, in segments", &names, &mapped);
     let began = Instant::now();
     let raised = mapped.with_salt(Some(SALT));
     println!("salting them on {} cores: {:.2?}", rayon::current_num_threads(), began.elapsed());
-    time_all("salted, on the heap", &recipe, &plain.with_salt(Some(SALT)));
-    time_all("salted, in segments", &recipe, &in_segments(&raised));
+    time_all("salted, on the heap", &names, &plain.with_salt(Some(SALT)));
+    time_all("salted, in segments", &names, &in_segments(&raised));
 }
