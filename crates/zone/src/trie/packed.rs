@@ -13,9 +13,9 @@
 //! name's hash as its key, and links to the next record. Nothing refers to another segment.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 
 use bytes::{BufMut, Bytes};
-use foldhash::HashMap;
 
 use super::Key;
 use crate::leaf::pack::{Pieces, put_varint, varint};

@@ -25,7 +25,7 @@ use std::{
 
 const PLAIN_MAGIC: [u8; 8] = *b"septseg1";
 /// The salt follows the header, and the entries are packed.
-const SALTED_MAGIC: [u8; 8] = *b"septseg3";
+const SALTED_MAGIC: [u8; 8] = *b"septseg2";
 /// So many are opened ahead of the threads that check them.
 const WAVE: usize = 32;
 /// A wave also ends at this size and a quarter of what has been found sound. So false segments take
