@@ -61,4 +61,24 @@ Hashing beforehand would have needed a second tree that follows every version. I
 ## Figures
 
 With 20,000 names, the same 2,000 queries show 1,945 registered names at 0.2.0, and none at level 9.
-`leaf-costs 1000000 5` salted a million names in 0.7 s on four cores, in the `quick` profile.
+
+`septet-lab zone NAMES --ds-percent 5 | leaf-costs` times both forms in one program. These are microseconds on one core, with the zone on the heap, so without [packing](packed-segments.md).
+They are from one run each, in the `quick` profile with the zone crate fully optimized, on a machine with three times as much work as cores. Equal runs differed by up to a half.
+
+| Whole leaves; salted | 1 million names | 4 million |
+|---|--:|--:|
+| A changed leaf | 6.8; 8.0 | 8.2; 9.4 |
+| The guard checks a referral and answers | 12.9; 11.4 | 14.4; 12.7 |
+| The same for a denial | 6.7; 7.0 | 8.8; 7.7 |
+| A site's digest of a referral | 6.2; 3.4 | 6.3; 4.6 |
+| A site's proof of a referral | 17.5; 22.7 | 13.9; 28.1 |
+| A site's proof of a denial | 8.2; 12.0 | 9.1; 11.9 |
+| The bytes of a referral's proof | 4,232; 3,240 | 4,270; 3,336 |
+
+The guard's cost is level, and an update's grows by about 2 µs. **A proof costs its site more**, most of all for a referral to a large hoster, whose tree of hosts is hashed for each proof.
+Two changes took some of that back. A version now keeps the paths of the apex and of the wildcard's denial, and the tree of hosts is made once and not twice.
+With little optimization, the first took a denial's proof of whole leaves from 22 to 14 µs, and both together took a salted referral's from 53 to 31. Both columns above have the first.
+A hoster with nearly 19,000 bytes of glue would cost about 0.15 ms for each proof that reads its leaf or a neighbour's (estimated). A cache of those trees was not built.
+
+Hashing 4 million names anew took 1.3 s on four cores. `raise-cost 4000000 20`, with little optimization, took 2.1 s for the whole raise from level 8, 3.1 s from level 7 and 8.5 s from level 6.
+At that rate 160 million names would take 26 s on eight cores, so a zone of that size at an old level would need the hashes prepared after all.

@@ -65,7 +65,7 @@ fn disks(setup: &Setup) -> [PathBuf; 2] {
 /// What this process would write of `version`: all but the segments that it can share.
 fn image_bytes(setup: &Setup, version: &Version) -> u64 {
     let (zone, books) = (&version.state().zone, &version.state().books);
-    let shared = if setup.segments.is_some() { zone.segments() } else { Vec::new() };
+    let shared = if setup.segments.is_some() { zone.usable_segments() } else { Vec::new() };
     let shared_bytes = shared.iter().map(|segment| segment.entries().size_bytes()).sum();
     store::image_bytes([zone, books]).saturating_sub(shared_bytes).max(books.size_bytes())
 }

@@ -1,4 +1,4 @@
-//! From a query's bytes to its reply's bytes, with no allocation, lock or signing.
+//! From a query's bytes to its reply's bytes, with no lock or signing. Only unpacking a leaf allocates.
 //!
 //! 1. [`Query::parse`] reads what a stranger sent, and tells what [`Kind`] of message it is.
 //! 2. [`Reply::new`] starts the reply in the caller's buffer.
