@@ -4,7 +4,7 @@
 //! unless its own name or a neighbour changes.
 
 use septet_server::Served;
-use septet_zone::{Fact, Name, nsec3, trie::Key};
+use septet_zone::{Fact, Name, answer::Leaves as _, nsec3, trie::Key};
 
 pub struct CommonFacts {
     apex: Key,
@@ -22,8 +22,7 @@ impl CommonFacts {
 
     /// Whether a block that has `touched` these facts changes one of those of `zone`.
     pub fn are_among(&self, touched: &[Fact], zone: &Served) -> bool {
-        let trie = zone.snapshot.trie();
-        let covering = trie.at_or_before(&self.wildcard).or(trie.last()).map(|(key, _)| *key);
+        let covering = zone.snapshot.leaves().at_or_covering(&self.wildcard).map(|(key, _)| *key);
         let is_common = |fact: &Fact| match fact {
             Fact::Nsec3(key) if Some(*key) == covering => true,
             _ => [self.apex, self.wildcard].contains(fact.key()),
