@@ -15,7 +15,7 @@ fn bytes_of(trie: &Trie, prefix: Prefix) -> Vec<u8> {
 
 /// The values are no leaves, so their hashes are the same with a salt.
 fn in_both_layouts() -> impl Iterator<Item = (Source, Option<septet_zone::Salt>)> {
-    [None, Some(SALT)].into_iter().flat_map(|salt| sources().into_iter().map(move |it| (it, salt)))
+    [None, Some(SALT)].into_iter().flat_map(|salt| sources().map(move |it| (it, salt)))
 }
 
 /// A segment for each quarter of the keys that has any, and its memory.
