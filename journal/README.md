@@ -7,7 +7,16 @@ got wrong. Each was written when the decision was made, and its figures are of t
 
 - [one-live-level](one-live-level.md): old rules in one folder, and a cluster that raises its own level.
 - [one-protocol](one-protocol.md): no mixed releases, and an upgrade in two groups.
-- [early-fences](early-fences.md): fencing a block before it is final makes updates faster and queries depend on ordering, so it is not merged. What to build instead.
+- [cost-of-level-9](cost-of-level-9.md): what that cost against 0.2.0, and a regression that was not one.
+- [early-fences](early-fences.md): blocks are fenced and released while the sites vote on them, and what keeps queries from waiting for ordering.
+- [outside-clock](outside-clock.md): how a machine rules out a pause without asking its peers, and 200 pauses in qemu.
+- [private-proofs](private-proofs.md): proofs that show only what their answer reads, and the salt that hides owners.
+- [chain-of-changes](chain-of-changes.md): history and outcomes leave the trie's many entries. The archive, and `sync` without limits.
+- [group-commit](group-commit.md): votes share their flushes, and why each still takes two.
+- [uptime-reports](uptime-reports.md): the log's time under one leader.
+- [rejoin-in-terms](rejoin-in-terms.md): the rejoin, when votes run ahead.
+- [nullify-ahead](nullify-ahead.md): its rules and their model, before it is built.
+- [look-alikes](look-alikes.md): labels that look like NSEC3 hashes, and providers with many hosts.
 - [pacemaker](pacemaker.md): one state machine without I/O for all timeouts, and what a stable leader must still change.
 - [sync-by-counts](sync-by-counts.md): why `sync` goes by counts, an export's own stamp, and the margin for dumps that lag.
 - [orders-bound-to-counts](orders-bound-to-counts.md): no older order undoes a newer one.
