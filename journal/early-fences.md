@@ -37,7 +37,7 @@ Median and p99 of an update.
 
 The tree as merged, which has other changes too, gives 458 and 631 while leaders take turns.
 The second row was measured before a site counted its own release by early reports, and is by distance alone 388 under a stable leader. It is what a cluster gets while it releases nothing early.
-The p99 under a stable leader is probably that of the few blocks that may not be fenced early, which hold up those behind them. That was not confirmed.
+A block that may not be fenced early holds up those behind it. The run at 300 a second had one under its load, which changed a record that all denials carry, and that is enough to set the p99. Its zone is small, and a larger one has fewer such blocks.
 
 ### What queries pay
 
@@ -74,7 +74,7 @@ The fence itself stays, so this needs none of the generations that we had planne
 
 **Bystanders.** Under a stable leader that is not enough. By a count of its deadlines on the map, a hostile leader and a hostile deputy can hold a query for 1,800 ms, and a search of 56 plans reached 1,555.
 But that is one known pair. So a version is published early only once three of the *other five* sites have executed it, and a query is spared if all five say that they have not.
-If the pair is hostile, those five are honest and answer: a script that held a query for 1,272 ms then holds it for 458. If one of the five is hostile, the deputy is honest. The count for that is 1,550, and a search of 50 plans reached 1,298.
+If the pair is hostile, those five are honest and answer: a script that held a query for 1,272 ms then holds it for 458. If one of the five is hostile, the deputy is honest. The count for that is 1,550, a search of 50 plans reached 1,298, and the worst of six more that were written by hand 1,398.
 The same rule covers slow disks, since their sites still answer. It costs 24 ms, because the leader's own word no longer counts. While leaders take turns it would cost 71 and is not needed, so all seven count.
 
 **Probation.** A failed leader gets grants of no length until the next block is final. Under a stable leader that took the slowest update of one attack from 2,154 ms to 1,887. While leaders take turns, we found no plan in which it mattered.
