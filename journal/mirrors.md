@@ -1,5 +1,7 @@
 # Mirrors ask, and hold no lease
 
+Near mirrors have since been given [a lease of 4 ms](subleases.md).
+
 A site was one machine, and the process that parsed every stranger's query held a share of the key. Stock secondaries spread the load, but
 deny names that are saved. The aim was any number of machines for each site, with the site's promises.
 

@@ -52,7 +52,27 @@ Those grants have no length, so they promise nothing and cannot hold up an updat
 ## Figures
 
 [`experiments/paused-guest/run`](../experiments/paused-guest/run) stops a real site in qemu, saves a name elsewhere, and asks the guest for it over UDP and TCP as it wakes.
-With `never_paused` the guest denied the name in all 11 replies after the first pause. Its peers then showed it that pause, and the next nine gave no stale answer.
+In every other pause its peers' packets are lost until 0.2 s after it has woken, and it may then refuse.
+
+| Way | Pauses | With a stale answer | Right replies, and refusals |
+|---|--:|--:|---|
+| A stock chronyd as the timekeeper | 100 | 0 | 855, 245 |
+| The peers | 61, and 46 in a second boot | 0 | Not counted |
+| `never_paused`, as the control | 10 | 1, with all 11 replies | 99, 0 |
+
+The control's stale answers came in its first pause. Its peers showed it that pause, and it asked them from then on.
+The run with the peers was to have 100 pauses. After 61 the guest gave no 20 answers in a row for four minutes, while the machine's load was over 110. The script kept no log of that.
+The second run was stopped for want of time. At a load of 150 to 300 its peers found the guest silent for up to a minute at a time. We take the emulated guest to have been starved, and have not proved that.
+
+On a crowded machine, with the `quick` profile, four sites 50 ms apart and 2,000 queries a second (`septet-lab bench`, one run each):
+
+| `--clock` | A referral's p50, ms |
+|---|--:|
+| `shared`, which reads no clock | 0.19 |
+| `timekeeper` | 0.29 |
+| `peers`, with a round trip of 100 ms | 110 |
+
+In the simulator at 25 ms between sites, no query for an unchanged name took over 60 ms with the peers, or over 2 ms with a timekeeper. Updates took 147 and 179 ms under all three.
 
 ## Not done
 

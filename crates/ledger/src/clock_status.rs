@@ -64,7 +64,7 @@ impl ClockStatus {
 impl fmt::Display for ClockStatus {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self.way {
-            _ if self.asks_peers() => "rules out a pause by asking the other sites",
+            _ if self.asks_peers() => "rules out a pause by asking its peers",
             ClockWay::Timekeeper => "rules out a pause by its timekeeper",
             ClockWay::Host => "rules out a pause by its host's clock",
             ClockWay::Physical => "is a physical machine, and goes by its own clock",

@@ -14,9 +14,10 @@ use septet_follower::{
     Node,
     runtime::{Runtime, Watched},
 };
-use septet_ledger::{CannotVote, Phase, RosterProof, Status};
+use septet_ledger::{CannotVote, ClockWay, Phase, RosterProof, Status};
 use septet_protocol::{
     Identity, encode,
+    leases::SUBLEASE,
     mirror::{Challenge, Recency, Session, ToMirror, ToReplica, Voices, best_view},
     secondaries, status_of_view,
 };
@@ -35,6 +36,10 @@ use std::{
 const HEARTBEAT: Duration = Duration::from_millis(100);
 /// While an ask is open, queries wait so long for the next. A near replica has replied by then.
 const ASK_GAP: Duration = Duration::from_millis(10);
+/// For this long after a query has had to wait, a mirror keeps its sublease renewed.
+const BUSY: Duration = Duration::from_secs(1);
+/// It then asks after this pause, which timers round up to about half a sublease.
+const RENEWAL: Duration = Duration::from_micros(900);
 /// A link ends if its replica shows a roster that puts it in force, and is not heeded for so long. After a
 /// rollback that roster may be older than the mirror's, and the next link brings it under a later seal.
 const MAX_UNHEEDED: Duration = Duration::from_secs(2);
@@ -203,7 +208,10 @@ impl Mirror {
         let has_lease = !view.cut_off && view.lease_until + view.wait_limit > self.node.meter.now();
         let of_outage = view.outage.as_ref().map(|outage| &outage.version);
         let version = of_outage.filter(|_| !has_lease).or(view.exposed.as_ref());
+        let round_trip =
+            self.state.with(|it| (0..2).find_map(|port| it.session(port)?.round_trip()));
         let status = Status {
+            clock: self.node.clock_status(&self.exposed, round_trip),
             id: *site,
             state: if has_lease && version.is_some() { Phase::Serving } else { Phase::CutOff },
             has_lease,
@@ -361,6 +369,7 @@ impl Mirror {
     ) -> Result<Infallible> {
         let demand = self.exposed.demand();
         let (mut heartbeat, mut asked_at) = (pin!(ctx.sleep(HEARTBEAT)), Duration::ZERO);
+        let mut renews = false;
         loop {
             let is_wanted = async {
                 let is_idle = |it: &mut Session| it.unanswered_since().is_none().then_some(());
@@ -368,7 +377,13 @@ impl Mirror {
                     () = self.state.wait(|state| is_idle(state.session(port)?)) => {},
                     () = ctx.sleep(ASK_GAP) => {},
                 }
-                demand.reaches(asked_at).await;
+                match renews {
+                    true => select! {
+                        () = demand.reaches(asked_at) => {},
+                        () = ctx.sleep(RENEWAL) => {},
+                    },
+                    false => demand.reaches(asked_at).await,
+                }
             };
             // It also keeps the link alive while one reply brings many seconds of changes.
             let is_heartbeat = select! {
@@ -383,14 +398,33 @@ impl Mirror {
             let report = (is_heartbeat && self.serves()).then(|| secondaries(asked_at));
             let draw = || ctx.child("challenge").random();
             let challenge = self.state.with(|state| state.challenge(port, asked_at, draw));
-            let messages =
-                ask.into_iter().chain(report.map(ToReplica::Secondaries)).chain(challenge);
+            let has_renewed = std::mem::replace(&mut renews, self.wants_sublease(port, asked_at));
+            let wish =
+                (renews && (is_heartbeat || !has_renewed)).then_some(ToReplica::WantSublease);
+            let messages = ask
+                .into_iter()
+                .chain(wish)
+                .chain(report.map(ToReplica::Secondaries))
+                .chain(challenge);
             let tick = is_heartbeat.then(|| self.exposed.take_wanted_tick()).flatten();
             let limited = is_heartbeat.then(|| septet_server::rate_limited_lately(asked_at));
             let messages = messages.chain(tick.map(ToReplica::TickAfter));
             let messages = messages.chain(limited.map(ToReplica::RateLimited));
             link::send(&mut sender, messages.map(|it| encode(&it)).collect()).await?;
         }
+    }
+
+    /// A sublease costs each update some time, so only a mirror that can use one asks for it.
+    fn wants_sublease(&self, port: usize, now: Duration) -> bool {
+        let can_time_it = match self.node.clock_way.get() {
+            None | Some(ClockWay::Peers) => false,
+            Some(ClockWay::NeverPaused) => true,
+            Some(_) => self.exposed.clock_health(now).round_trip.is_some(),
+        };
+        let is_near = |it: &mut Session| it.round_trip().is_some_and(|it| it < SUBLEASE / 2);
+        can_time_it
+            && now < self.exposed.wanted() + BUSY
+            && self.state.with(|state| state.session(port).is_some_and(is_near))
     }
 
     async fn keep_listening(
@@ -495,7 +529,10 @@ impl Mirror {
                  replica: check this machine's date, and the site's token"
             );
         }
-        let view = best_view(state.heeded(now).map(|it| &it.session), now);
+        let mut view = best_view(state.heeded(now).map(|it| &it.session), now);
+        if self.node.clock_way.get() == Some(&ClockWay::NeverPaused) {
+            view.lease_until = view.lease_until.max(view.granted_until);
+        }
         self.exposed.publish(self.node.hooks.publish(view));
     }
 }

@@ -66,6 +66,9 @@ pub struct InitOptions {
     /// For status, metrics and health, on --host
     #[arg(long, value_name = "PORT", default_value_t = 5380)]
     http_port: u16,
+    /// An NTP server on another machine nearby. Without an outside clock, each batch of queries waits for the site
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    timekeeper: Option<SocketAddr>,
 }
 
 /// How to run a mirror.
@@ -92,7 +95,8 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 fn init(options: InitOptions) -> Result<()> {
-    let InitOptions { name, dir, genesis, site, host, replica, listen, http_port } = options;
+    let InitOptions { name, dir, genesis, site, host, replica, listen, http_port, timekeeper } =
+        options;
     ensure!(!host.is_unspecified(), "no call comes from {host}: give that as --listen instead");
     let genesis = crate::genesis::load(&genesis)?;
     let card = genesis.sites.iter().find(|card| card.id == site);
@@ -100,6 +104,7 @@ fn init(options: InitOptions) -> Result<()> {
     let replica = replica.unwrap_or((card.host, DEFAULT_FEED_PORT).into());
     let config = MirrorConfig {
         dns_listen: if listen.is_empty() { vec![(host, 53).into()] } else { listen },
+        timekeeper,
         ..new_config(name, site, replica, (host, http_port).into())
     };
     let folder = MirrorFolder(crate::site::claim(dir)?.path().into());
@@ -113,6 +118,7 @@ fn init(options: InitOptions) -> Result<()> {
          [[mirrors.admit]]\nname = \"{name}\"\nhost = \"{host}\"\nkey = \"{}\"",
         hex::encode(key)
     ));
+    crate::site::settings::tell_clock("the mirror", config.clock());
     Ok(())
 }
 
@@ -134,6 +140,8 @@ pub(crate) fn new_config(
         workers,
         memory_mb,
         ixfr_mb,
+        timekeeper: None,
+        never_paused: None,
         dns,
     }
 }
@@ -162,6 +170,7 @@ fn serve() -> Result<()> {
     let adopt = |pipe: Option<i32>| pipe.map(|it| septet_server::adopt(it).map(File::from));
     let (inheritance, bequest) = (adopt(inheritance).transpose()?, adopt(bequest).transpose()?);
 
+    let (way, clock) = config.clock().open();
     // Rule: no thread has been started yet, so this binds them all.
     septet_warden::limit_mirrors_resources(&config)?;
     let calls = [0, 1].map(|parity| septet_mirror::feed_address(config.replica, parity).port());
@@ -171,6 +180,8 @@ fn serve() -> Result<()> {
     let (cluster, uptime) = (Arc::new(Cluster::new(genesis)?), Arc::new(septet_server::uptime));
     let node = Node::new(cluster, config.site, uptime, Arc::new(SystemTime::now))?;
     let mut mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
+    mirror.node.clock_way.get_or_init(|| way);
+    clock.start(&mirror.exposed).context("cannot start the outside clock")?;
     let has_secondaries = config.dns.secondaries != Default::default();
     let ixfr_mb = config.ixfr_mb.unwrap_or(if has_secondaries { DEFAULT_IXFR_MB } else { 0 });
     let journal = Journal::new(ixfr_mb as usize * 1_000_000, septet_protocol::are_of_one_history);

@@ -35,6 +35,8 @@ struct Shared {
     /// The latest that a reading would cover, if the clocks part no further.
     reach_ns: AtomicU64,
     demand: Demand,
+    /// Until when mirrors are taken to want subleases.
+    sublease_ns: AtomicU64,
     is_mirrors: bool,
     wanted_serial: Mutex<Option<u32>>,
     serial_is_wanted: Notify,
@@ -112,6 +114,16 @@ impl Exposed {
         readings.parted_since(since).filter(|_| readings.read_until() >= until)
     }
 
+    /// A mirror has asked at `now` that views [offer subleases](View::offers_sublease).
+    pub fn want_sublease(&self, now: Duration) {
+        self.0.sublease_ns.store((now + Duration::from_secs(2)).as_nanos() as u64, SeqCst);
+    }
+
+    /// Whether one has lately.
+    pub fn is_sublease_wanted(&self, now: Duration) -> bool {
+        (now.as_nanos() as u64) < self.0.sublease_ns.load(SeqCst)
+    }
+
     /// Rule: a clock that has missed a pause extends no view again.
     pub fn distrust_clock(&self) {
         self.0.has_missed_a_pause.store(true, SeqCst);
@@ -162,9 +174,10 @@ impl Exposed {
         let mut extend = |covered: &mut Duration, since, until| {
             let until = readings.shorten(since, until);
             (reach, *covered) = (reach.max(until), until.min(readings.read_until()).max(*covered));
+            readings.read_until()..until
         };
         if self.clock().is_some() {
-            extend(&mut view.lease_until, view.granted_since, view.granted_until);
+            view.clocked = extend(&mut view.lease_until, view.granted_since, view.granted_until);
             if let Some(outage) = &mut view.outage {
                 extend(&mut outage.until, outage.pledged.start, outage.pledged.end);
             }

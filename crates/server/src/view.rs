@@ -138,6 +138,10 @@ pub struct View {
     pub granted_until: Duration,
     /// None of those grants was asked for earlier.
     pub granted_since: Duration,
+    /// By the outside clock, the grants of a query that arrived by the start of this last until its end.
+    pub clocked: Range<Duration>,
+    /// A mirror may go by this view for a short time after its ask.
+    pub offers_sublease: bool,
     /// Out of reach of a quorum, or stalled. No query waits for a lease or a version.
     pub cut_off: bool,
     /// It is only stalled, and grants still come. A query that no lease covers may wait for those.
@@ -165,6 +169,12 @@ impl View {
     pub fn needed_by(&self, arrived: Duration) -> Option<u64> {
         let spared = self.undecided.filter(|it| arrived <= it.spared_until);
         (arrived <= self.lease_until).then_some(spared.map_or(self.fenced, |it| it.above))
+    }
+
+    /// How long its lease lasts after an arrival at this time, whatever pause has come since.
+    pub fn lease_left_at(&self, arrived: Duration) -> Duration {
+        let clocked = if arrived <= self.clocked.start { self.clocked.end } else { Duration::ZERO };
+        self.lease_until.max(clocked).saturating_sub(arrived)
     }
 
     /// The newest exposed version whose serial names its zone.

@@ -43,6 +43,10 @@ pub struct MirrorConfig {
     /// The memory for the past from which secondaries get an IXFR, in megabytes. Unless set, 1,500 if
     /// any secondary is configured.
     pub ixfr_mb: Option<u32>,
+    /// As in site.toml. A mirror with no outside clock asks its replica about each batch of queries.
+    pub timekeeper: Option<SocketAddr>,
+    /// As in site.toml.
+    pub never_paused: Option<bool>,
     /// NSID, cookies, the rate limit and secondaries.
     #[serde(default, skip_serializing_if = "Settings::is_default")]
     pub dns: Settings,
@@ -133,10 +137,21 @@ impl MirrorFolder {
 }
 
 impl MirrorConfig {
+    /// Those by which it rules out a pause.
+    pub fn clock(&self) -> crate::ClockSettings {
+        crate::ClockSettings {
+            timekeeper: self.timekeeper,
+            never_paused: self.never_paused,
+            is_trial: self.replica.ip().is_loopback(),
+            has_missed_a_pause: false,
+        }
+    }
+
     fn check(&self, path: &Path) -> Result<()> {
         let checked = || {
             ensure!(!self.dns_listen.is_empty(), "dns_listen is empty");
             MirrorCard::check_name(&self.name).map_err(anyhow::Error::msg)?;
+            self.clock().check()?;
             Ok(self.dns.check()?)
         };
         checked().with_context(|| path.display().to_string())

@@ -99,3 +99,30 @@ fn a_site_answers_by_a_stock_timekeeper_and_by_its_peers_while_that_is_down() {
     wait_until("it recalls a missed pause", || clock(&cluster).has_missed_a_pause);
     assert!(time_to_answer(&cluster, "fourth") >= ROUND_TRIP);
 }
+
+#[test]
+fn the_labs_own_timekeeper_serves_sites_and_mirrors_also_after_a_restart() {
+    let mut cluster =
+        Cluster::builder().sites(4).mirrors(1).lab().args(["--clock", "timekeeper"]).start();
+    let entry = cluster.description().mirrors[0].clone();
+    for label in ["first", "second"] {
+        wait_until("site 1 reads it", || !clock(&cluster).asks_peers());
+        assert_eq!(clock(&cluster).way, ClockWay::Timekeeper);
+        let page = format!("http://{}:{}/status", entry.host, entry.http_port.unwrap());
+        let status = || output_of(Command::new("curl").args(["-s", "--noproxy", "*", &page]));
+        wait_until("its mirror reads it", || {
+            let status =
+                serde_json::from_str::<septet_ledger::Status>(&status()).unwrap_or_default();
+            status.has_lease
+                && status.clock.is_some_and(|it| it.way == ClockWay::Timekeeper && !it.is_failing)
+        });
+        time_to_answer(&cluster, label);
+        let (mirror, name) = ((entry.host, entry.dns_port).into(), format!("{label}.quill."));
+        let reply = septet_lab::dns::ask(mirror, &name, Rtype::NS, 20 * ROUND_TRIP).unwrap();
+        assert_eq!(reply.rcode, Rcode::NOERROR);
+        if label == "first" {
+            cluster.terminate();
+            cluster.up_again();
+        }
+    }
+}

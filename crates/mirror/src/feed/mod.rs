@@ -339,6 +339,7 @@ async fn send_first(
             ToReplica::Secondaries(_)
             | ToReplica::Challenge(_)
             | ToReplica::TickAfter(_)
+            | ToReplica::WantSublease
             | ToReplica::RateLimited(_) => {
                 bail!("it sends a message out of turn")
             }

@@ -91,6 +91,9 @@ impl<'a> Subscription<'a> {
                 }
                 ToReplica::TickAfter(serial) => self.feed.exposed.want_tick_after(serial),
                 ToReplica::RateLimited(count) => *self.mirror.rate_limited.lock() = count,
+                ToReplica::WantSublease => {
+                    self.feed.exposed.want_sublease(self.feed.node.meter.now())
+                }
                 ToReplica::Part(..) => bail!("it wants a part after its first ask"),
             }
         }

@@ -39,6 +39,7 @@ mod lateness;
 mod message;
 mod partition;
 mod probation;
+mod sublease;
 mod urgent;
 
 pub use bystanders::Bystanders;
@@ -46,6 +47,7 @@ pub use early::{Ballot, EarlyReport, Prospect, Reach, Tip};
 pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
 pub use message::{ConditionalRelease, Grant, Message, Run};
+pub use sublease::SUBLEASE;
 pub use urgent::URGENT_ASK_PERIOD;
 
 use crate::{Identity, Peer, Timing, timing::MAX_STRETCH, wire::Round};
@@ -62,6 +64,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
+use sublease::Subleases;
 
 /// News that no version waits for goes with the next block's, if that comes within this time.
 const MAX_NEWS_DELAY: Duration = Duration::from_millis(15);
@@ -110,6 +113,7 @@ pub struct Leases {
     lease_until: Duration,
     partition: PartitionDetector,
     quorum_fences: QuorumFences,
+    subleases: Subleases<(Heights, EarlyReport)>,
     outbox: Vec<(Option<Identity>, Message)>,
 }
 
@@ -191,6 +195,7 @@ impl Leases {
             lease_until: Duration::ZERO,
             partition: PartitionDetector::new(&timing),
             quorum_fences: QuorumFences::default(),
+            subleases: Subleases::default(),
             outbox: Vec::new(),
         }
     }
@@ -473,6 +478,7 @@ impl Leases {
 
     /// Draws all conclusions from the events since the last call.
     pub fn settle(&mut self, now: Duration) {
+        self.subleases.expire(now);
         self.use_grants();
         if self.deferral_ends().is_some_and(|end| end <= now) {
             self.deferred = Deferred::default();
@@ -660,6 +666,7 @@ impl Leases {
             .chain(self.deferral_ends())
             .chain(self.tell_at)
             .filter(|until| *until > now)
+            .chain(self.subleases.next_due().map(|due| due.max(now)))
             .min()
     }
 
@@ -772,10 +779,23 @@ impl Leases {
         std::mem::take(&mut self.outbox)
     }
 
+    /// By `now` the view is out that has all its fences. It `offers` mirrors a [`SUBLEASE`], or not.
+    pub fn on_shown(&mut self, offers: bool, now: Duration) {
+        self.subleases.on_shown(self.full_report(), offers, now);
+    }
+
+    /// Whether it holds a report of its heights back for the sake of its mirrors.
+    pub fn owes_report(&self) -> bool {
+        self.subleases.reportable().is_some_and(|(fenced, _)| fenced != self.full_report().0)
+    }
+
+    /// One that answers nothing has, in effect, fenced everything.
+    fn full_report(&self) -> (Heights, EarlyReport) {
+        (if self.has_relinquished { Heights::MAX } else { self.fenced() }, self.early.report())
+    }
+
     fn status(&self) -> Message {
-        // One that answers nothing has, in effect, fenced everything.
-        let fenced = if self.has_relinquished { Heights::MAX } else { self.fenced() };
-        let early = self.early.report();
+        let (fenced, early) = self.subleases.reportable().unwrap_or(self.full_report());
         Message { run: self.run, fenced, early, released: self.released, ..Message::default() }
     }
 }

@@ -45,6 +45,8 @@ pub enum ToReplica {
     TickAfter(u32),
     /// For the site's status: how many replies it has lately limited. It is sent with the secondaries.
     RateLimited(u32),
+    /// Offer [subleases](crate::leases::SUBLEASE) for the next seconds.
+    WantSublease,
 }
 
 /// From a replica.
@@ -135,6 +137,8 @@ pub struct Cover {
     pub asked: Stamp,
     /// The last whose arrival its lease covers.
     pub leased: Stamp,
+    /// The view also covers the queries that arrive for this long after that ask left.
+    pub sublease_us: u32,
     /// The last whose arrival its outage covers.
     pub pledged: Stamp,
     /// The last that is [spared](Undecided::spared_until) the early fences.
@@ -173,6 +177,7 @@ impl Outlook {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
             is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
             undecided, lease_until: _, granted_until: _, granted_since: _,
+            clocked: _, offers_sublease: _,
         } = view.clone();
         let (mut named, mut sets) = (Versions::default(), Sets::default());
         let outlook = Self {

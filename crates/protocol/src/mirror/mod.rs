@@ -1,12 +1,12 @@
-//! Mirrors: machines that answer for a site, and hold neither a share nor a lease.
+//! Mirrors: machines that answer for a site, and hold no share.
 //!
 //! A mirror reads some queries, asks its own replica what it may show, and answers. What it gets is the
-//! replica's [`View`](septet_server::View), with the times put on the mirror's clock. The replica
-//! promises it nothing, so no mirror can hold up an update.
+//! replica's [`View`](septet_server::View), with the times put on the mirror's clock. A near mirror that can
+//! rule out a pause asks ahead of its queries instead, and gets a [sublease](crate::leases::SUBLEASE).
 //!
 //! | Rule | Where |
 //! |---|---|
-//! | A query is answered only under the reply to an ask that left after the query arrived | [`Session`] |
+//! | A query is answered only under the reply to an ask that left after the query arrived, or under its sublease | [`Session`] |
 //! | The replica treats an ask like a query that has just arrived | [`Subscriber`] |
 //! | The mirror answers from just the versions that the view names, with its fences and doubts | [`Session`] |
 //! | It heeds only its own site, and drops an incarnation once a seal shows its successor and that one replies | [`Voices`] |

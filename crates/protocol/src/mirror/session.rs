@@ -5,6 +5,7 @@ use super::{
     message::{Cover, Stamp, ToMirror, ToReplica},
     versions::Versions,
 };
+use crate::leases::SUBLEASE;
 use septet_server::{Served, View};
 use septet_zone::{Name, ZoneKey, trie::Trie};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -88,6 +89,11 @@ impl Session {
         self.round_trip = Some(self.round_trip.map_or(taken, |it| it.min(taken)));
     }
 
+    /// The shortest time from an ask to its reply.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
     /// How long a query may wait under `view`, and the replica be silent.
     ///
     /// Rule: each direction of a sound TCP link may stall for a round trip, as after a lost packet or
@@ -157,14 +163,17 @@ impl Session {
         Ok(false)
     }
 
-    /// Rule: a view covers no query that arrived after the last ask left.
+    /// Rule: a view covers no query that arrived after the last ask left. Only a mirror that can rule out a
+    /// pause goes by its grant as well.
     fn take_cover(&mut self, cover: Cover) -> Result<(), Breach> {
-        let Cover { asked, leased, pledged, spared } = cover;
+        let Cover { asked, leased, sublease_us, pledged, spared } = cover;
         if asked.max(leased).max(pledged).max(spared) > self.asked {
             return Err(Breach::Unasked);
         }
         let mut view = self.next.take().or(self.view.take()).ok_or(Breach::OutOfTurn)?;
         view.lease_until = leased.covers_until();
+        let sublease = Duration::from_micros(sublease_us.into()).min(SUBLEASE);
+        (view.granted_since, view.granted_until) = (view.lease_until, view.lease_until + sublease);
         view.outage.iter_mut().for_each(|outage| outage.until = pledged.covers_until());
         view.undecided.iter_mut().for_each(|it| it.spared_until = spared.covers_until());
         self.open.retain(|it| *it > asked);

@@ -5,7 +5,7 @@ use super::{
     message::{Cover, Header, Outlook, Stamp, ToMirror},
     versions::{VersionId, Versions},
 };
-use crate::encode;
+use crate::{encode, leases::SUBLEASE};
 use bytes::Bytes;
 use septet_server::{Served, View};
 use septet_zone::trie::Changes;
@@ -107,6 +107,7 @@ impl Subscriber {
         let cover = Cover {
             asked: self.last_ask_by(Duration::MAX),
             leased: self.last_ask_by(view.lease_until),
+            sublease_us: self.sublease(view).as_micros() as u32,
             pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),
             spared: view.undecided.map(|it| self.last_ask_by(it.spared_until)).unwrap_or_default(),
         };
@@ -137,9 +138,19 @@ impl Subscriber {
         self.held.add(&delta.to.1, true);
     }
 
+    /// Rule: a sublease does not outlast the replica's own lease.
+    fn sublease(&self, view: &View) -> Duration {
+        let ask = self.last_arrival_by(view.lease_until).filter(|_| view.offers_sublease);
+        ask.map(|(arrived, _)| view.lease_left_at(arrived).min(SUBLEASE)).unwrap_or_default()
+    }
+
     fn last_ask_by(&self, time: Duration) -> Stamp {
+        self.last_arrival_by(time).map(|(_, stamp)| stamp).unwrap_or_default()
+    }
+
+    fn last_arrival_by(&self, time: Duration) -> Option<(Duration, Stamp)> {
         let count = self.asks.partition_point(|(arrived, _)| *arrived <= time);
-        count.checked_sub(1).map(|last| self.asks[last].1).unwrap_or_default()
+        Some(self.asks[count.checked_sub(1)?])
     }
 
     fn deltas_to(&mut self, named: &Versions) -> Vec<Delta> {

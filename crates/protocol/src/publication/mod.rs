@@ -77,6 +77,8 @@ pub enum Event {
     Demanded(Vec<Identity>),
     /// The machine may be paused, whatever its administrator has said.
     Paused,
+    /// The view of the last step is out. It follows each step.
+    Shown,
     /// See [`Leases::stretch_by`].
     Stretched(Duration),
 }
@@ -109,6 +111,8 @@ pub struct Circumstances {
     pub is_fetching: bool,
     /// It has caught up with its peers since its start.
     pub has_caught_up: bool,
+    /// A mirror has lately asked for a [sublease](crate::leases::SUBLEASE).
+    pub is_sublease_wanted: bool,
     /// What the pledges of its peers allow.
     pub outage: Conclusion,
     /// Signatures that have expired by this date are not sent.
@@ -227,6 +231,7 @@ impl Publication {
                 self.leases.renew(linked, now);
             }
             Event::Demanded(linked) => self.leases.ask_at_once(linked, now),
+            Event::Shown => self.leases.on_shown(self.view.offers_sublease, now),
             Event::Paused => self.may_be_paused = true,
             Event::Stretched(stretch) => self.leases.stretch_by(stretch),
         }
@@ -395,6 +400,7 @@ impl Publication {
         let newest = self.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
         view.connecting = timing.connecting;
         view.granted_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
+        view.offers_sublease = circumstances.is_sublease_wanted;
         view.granted_since = leases.lease_since();
         view.lease_until = match self.may_be_paused {
             true => leases.confirmed_until().min(view.granted_until),
@@ -433,7 +439,7 @@ fn gist(view: &View) -> impl PartialEq + use<> {
     (
         view.lease_until,
         view.granted_until,
-        view.granted_since,
+        (view.granted_since, view.offers_sublease),
         view.undecided,
         view.wait_limit,
         view.cut_off,

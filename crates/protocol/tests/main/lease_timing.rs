@@ -306,3 +306,45 @@ fn no_holder_counts_a_pledge_for_longer_than_its_giver_whichever_tables_they_kno
     }
     assert_eq!(at(5).pledge_counted(4, 5), at(4).longest_lease());
 }
+
+/// Five sites with no delay between them fence a version at once. Site 1 has offered subleases in the
+/// first of two views, or in both. Gives how long until any site, itself included, may publish it.
+fn time_to_release(offers: [bool; 2]) -> Duration {
+    let timing = Timing::new(&Settings::default());
+    let mut sites = [1, 2, 3, 4, 5].map(|site| running(site, timing));
+    let (step, fenced_at) = (Duration::from_micros(100), START + 200 * MS);
+    for now in (0..4_000).map(|count| START + step * count) {
+        for at in (0..5).cycle().take(15) {
+            let leases = &mut sites[at];
+            if now == fenced_at {
+                leases.fence(fence(1), now);
+            } else if (now - START).as_micros().is_multiple_of(50_000) {
+                leases.renew((1..=5).map(|site| peer(site).identity), now);
+            }
+            leases.settle(now);
+            leases.on_shown(at == 0 && offers[usize::from(now >= fenced_at)], now);
+            if leases.agreed().records == 1 {
+                return now - fenced_at;
+            }
+            for (to, message) in leases.take_messages() {
+                let is_for = |it: &&mut Leases| to.is_none_or(|to| to == peer(it.site()).identity);
+                for other in sites.iter_mut().filter(is_for) {
+                    other.receive(peer(at as Site + 1), message.clone(), now);
+                }
+            }
+        }
+    }
+    Duration::MAX
+}
+
+#[test]
+fn a_version_waits_for_the_subleases_under_the_view_before_it_and_for_no_mirror() {
+    use septet_protocol::leases::SUBLEASE;
+    for offers in [[false, false], [false, true]] {
+        assert!(time_to_release(offers) < MS / 2, "{offers:?}");
+    }
+    for offers in [[true, true], [true, false]] {
+        let time = time_to_release(offers);
+        assert!((SUBLEASE * 102 / 100..=4 * MS).contains(&time), "{offers:?}: {time:?}");
+    }
+}

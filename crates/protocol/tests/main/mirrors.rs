@@ -88,6 +88,22 @@ fn only_the_queries_before_a_spared_ask_are_spared_an_early_fence() {
 }
 
 #[test]
+fn a_sublease_counts_from_its_ask_if_it_is_offered_and_ends_with_the_replicas_lease() {
+    let [version] = versions();
+    let sublease = |view: View| {
+        let view = Link::new(&version).ask(10).tell(&view).unwrap();
+        assert!(waits(&view, 10) && view.granted_since < 10 * MS, "only a clock makes use of it");
+        view.granted_until - view.granted_since
+    };
+    let offered = |until_ms| View { offers_sublease: true, ..leased(&version, until_ms) };
+    assert_eq!(sublease(leased(&version, 9_000)), Duration::ZERO);
+    assert_eq!(sublease(offered(9_000)), septet_protocol::leases::SUBLEASE);
+    assert_eq!([1_012, 1_010, 1_009].map(offered).map(sublease), [2, 0, 0].map(|ms| ms * MS));
+    let clocked = |read_ms: u32| View { clocked: read_ms * MS..1_013 * MS, ..offered(1_011) };
+    assert_eq!([1_011, 1_009].map(clocked).map(sublease), [3, 1].map(|ms| ms * MS));
+}
+
+#[test]
 fn a_reply_to_an_ask_that_was_not_made_ends_the_link() {
     let [version] = versions();
     let mut link = Link::new(&version);

@@ -257,9 +257,10 @@ impl Publisher {
             }
             pauses.attend(publication, || Vec::from_iter(outbox.linked()), now);
             let messages = self.step(publication, now);
+            publication.handle(Event::Shown, (self.uptime)());
             let leases = publication.leases();
             self.send(messages, leases, &outbox, &mut told);
-            if is_surrendering && !leases.owes_release(now) {
+            if is_surrendering && !leases.owes_release(now) && !leases.owes_report() {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
 
@@ -310,6 +311,7 @@ impl Publisher {
             is_roster_old,
             is_in_force: self.chain.is_in_force(),
             is_fetching: self.chain.fetched.get().is_some(),
+            is_sublease_wanted: self.exposed.is_sublease_wanted(now),
             has_caught_up: self.chain.caught_up.get(),
             outage,
             expiry_time_s: self.dates.expiry_time_s(),
@@ -364,6 +366,8 @@ impl Publisher {
             [(None, it)] if it.fenced == told.fenced && leases.agreed().reaches(it.released) => {
                 Urgency::Soon
             }
+            // A report that has waited for mirrors waits no longer.
+            _ if self.exposed.view().offers_sublease => Urgency::Now,
             // Nothing is published before the signature shares, which follow at once.
             [(None, it)] if it.fenced.records > told.fenced.records => Urgency::WithOthers,
             _ => Urgency::Now,

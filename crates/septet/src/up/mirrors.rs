@@ -62,7 +62,16 @@ pub(super) fn admit(
     for Planned { name, folder, entry } in planned.iter().filter(|it| it.entry.site == config.id) {
         let (replica, dns_listen) = (mirrors.listen, ports::dns_addresses(entry.dns_port));
         let http_listen = (HOST, entry.http_port.unwrap_or_default()).into();
-        let place = |it| MirrorConfig { replica, dns_listen, http_listen, workers, ..it };
+        let Config { timekeeper, never_paused, .. } = *config;
+        let place = |it| MirrorConfig {
+            replica,
+            dns_listen,
+            http_listen,
+            workers,
+            timekeeper,
+            never_paused,
+            ..it
+        };
         match folder.config_file().exists().then(|| folder.load()).transpose()? {
             Some(old) if old.genesis == *genesis => folder.save(&place(old.config))?,
             _ => {

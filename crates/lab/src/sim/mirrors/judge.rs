@@ -124,6 +124,9 @@ async fn ask(world: &World, site: Site, question: Question) -> Result<Option<boo
         respond(&life, &question.query(), view, || slot.published.0.notified()).await
     };
     let Some(bytes) = reply.await else { return Ok(None) };
+    if world.time.now() == asked_at && mirror.exposed.demand().latest() < life.machine.uptime() {
+        tracing::debug!("a mirror answers under a sublease");
+    }
     slot.machine.record(&bytes);
 
     world.look_into_all()?;

@@ -27,6 +27,8 @@ pub enum Scene {
     Outage,
     /// A mirror's calls reach another site, which admits it.
     Misled,
+    /// Mirrors are frozen with their clocks.
+    Frozen,
 }
 
 /// Runs one seed, in which all mirrors make the `slip`.
@@ -41,6 +43,7 @@ fn plot(scene: Scene, slip: Option<Slip>) -> Plot {
         Scene::CutOff => Plot::Story(|world| Box::pin(scenes::cut_off(world))),
         Scene::Outage => Plot::Story(|world| Box::pin(scenes::outage(world))),
         Scene::Misled => Plot::Story(|world| Box::pin(scenes::misled(world))),
+        Scene::Frozen => Plot::Story(|world| Box::pin(scenes::frozen(world))),
     };
     Plot::Mirrored(plot.into(), slip)
 }
@@ -68,8 +71,8 @@ pub(super) async fn run(world: &World, plot: &Plot, slip: Option<Slip>) -> Resul
 mod tests {
     use super::*;
     use crate::{
-        clock::Clock::{self, Peers, Shared},
-        sim::{self, Promise},
+        clock::Clock::{self, Peers, Shared, Timekeeper},
+        sim::{self, Bug, Promise},
     };
 
     fn play_with(clock: Clock, seed: u64, scene: Scene, slip: Option<Slip>) -> Outcome {
@@ -101,6 +104,22 @@ mod tests {
         for seed in [1, 2] {
             expect(seed, Scene::Random, &["a mirror answers", "fault: a mirror is harmed"]);
         }
+    }
+
+    #[test]
+    fn so_do_mirrors_that_hold_subleases() {
+        let Outcome { violation, tally, .. } = play_with(Timekeeper, 1, Scene::Random, None);
+        assert_eq!(violation, None);
+        assert!(tally.contains_key("a mirror answers under a sublease"));
+    }
+
+    #[test]
+    fn a_frozen_mirror_gives_no_stale_answer_unless_its_outside_clock_stops_with_it() {
+        let plot = || Plot::Clocked(plot(Scene::Frozen, None).into(), Timekeeper);
+        assert_eq!(sim::play(1, plot(), None, None).violation, None);
+        let violation = sim::play(1, plot(), Some(Bug::FrozenClock), None).violation.unwrap();
+        assert!(matches!(violation.promise, Promise::Saved | Promise::Rising), "{violation}");
+        assert!(violation.problem.starts_with("the mirror of"), "{violation}");
     }
 
     #[test]

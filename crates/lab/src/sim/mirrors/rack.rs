@@ -1,6 +1,7 @@
 //! The mirrors' machines and processes.
 
 use super::judge::{Record, Slip};
+use crate::sim::outside;
 use crate::{
     sim::{
         machine::{Host, Life, Machine, Network},
@@ -12,8 +13,9 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use ed25519_dalek::{Signer, SigningKey};
+use futures::future::join;
 use septet_follower::{Hooks, Node, runtime::Clocked};
-use septet_ledger::{Attestation, MirrorCard, Site};
+use septet_ledger::{Attestation, ClockWay, MirrorCard, Site};
 use septet_mirror::{Mirror, feed_address};
 use septet_server::View;
 use std::{
@@ -166,7 +168,15 @@ impl Slot {
         world.rack.starts.update(|starts| starts + 1);
         let inner = world.context.child("mirror").with_attribute("run", world.rack.starts.get());
         let (host, its_own) = (Host { inner, life: life.clone() }, mirror.clone());
-        let task = host.spawn(|host| its_own.run(host));
+        // Half of them have a clock of each kind, whatever their sites have.
+        let kind = world.setup.outside(self.site + self.site / 2);
+        let published = self.published.clone();
+        let task = host.spawn(move |host| async move {
+            let Some(kind) = kind else { return its_own.run(host).await };
+            its_own.node.clock_way.get_or_init(|| ClockWay::Timekeeper);
+            let (exposed, wake) = (its_own.exposed.clone(), || published.0.notify_waiters());
+            join(outside::run(kind, host.child("clock"), exposed, wake), its_own.run(host)).await;
+        });
         self.run.replace(Some(Run { mirror, life, task }));
     }
 }

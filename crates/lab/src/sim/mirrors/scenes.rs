@@ -55,6 +55,24 @@ pub async fn harm_mirrors(world: &World) {
     }
 }
 
+/// All mirrors are frozen while they hold subleases. What their replicas send comes only after the first queries.
+pub async fn frozen(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    world.time.sleep(2 * SECOND).await;
+    let pause = world.time.now()..world.time.now() + 2 * SECOND;
+    for site in world.sites() {
+        let (slot, back_at) = (slot(world, site), pause.end + SECOND / 4);
+        let mut condition = slot.machine.condition.lock();
+        condition.frozen.push(pause.clone());
+        condition.paused_until = pause.end;
+        drop(condition);
+        world.network.link(site, slot.machine.site, |link| link.cut_until = back_at);
+        slot.record.borrow_mut().disturbed_until = back_at;
+    }
+    world.time.until(pause.end + SECOND).await;
+    clients::wait_until_all_is_well(world).await
+}
+
 fn lag(world: &World, (from, to): (Site, Site), lag: Duration, until: Duration) -> Duration {
     world.network.link(from, to, |link| (link.slow_until, link.lag) = (until, lag));
     lag
