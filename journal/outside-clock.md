@@ -62,7 +62,7 @@ In every other pause its peers' packets are lost until 0.2 s after it has woken,
 
 The control's stale answers came in its first pause. Its peers showed it that pause, and it asked them from then on.
 The run with the peers was to have 100 pauses. After 61 the guest gave no 20 answers in a row for four minutes, while the machine's load was over 110. The script kept no log of that.
-The second run was stopped for want of time. At a load of 150 to 300 its peers found the guest silent for up to a minute at a time. We take the emulated guest to have been starved, and have not proved that.
+The second run ended in the same way, with 9 answers in four minutes. At a load of 150 to 300 its peers found the guest silent for up to a minute at a time. We take the emulated guest to have been starved, and have not proved that.
 
 On a crowded machine, with the `quick` profile, four sites 50 ms apart and 2,000 queries a second (`septet-lab bench`, one run each):
 
