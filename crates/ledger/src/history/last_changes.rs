@@ -13,17 +13,28 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
     Claim, Name, Owner, Seal, ZoneKey, seal,
     stamp::Stamp,
-    trie::{Excerpt, Hash, Prefix},
+    trie::{Excerpt, Hash, Prefix, Trie},
 };
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io::{self, Read},
+};
 
 /// The end of a sealed version's chain, and the hashes of all volumes before that. Nothing can be left out.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct LastChangesProof {
     seal: Seal,
     roots: [Hash; 2],
-    excerpts: [Excerpt; 4],
-    open_links: Vec<u8>,
+    /// The totals and the pages.
+    excerpts: [Excerpt; 2],
+    /// The volumes, the accounts, and the links of the open volume. A site of release 0.2.0 ends before
+    /// these, which will do only if the books have no chain.
+    #[borsh(deserialize_with = "if_whole")]
+    end: Option<([Excerpt; 2], Vec<u8>)>,
+}
+
+fn if_whole<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    Ok(BorshDeserialize::deserialize_reader(reader).unwrap_or(None))
 }
 
 fn prefixes() -> [Prefix; 4] {
@@ -35,19 +46,28 @@ impl LastChangesProof {
     /// That of `version`.
     pub fn of(version: &Version) -> Self {
         let State { zone, books, .. } = version.state();
-        let (excerpts, chain) = (prefixes().map(|it| Excerpt::of(books, it)), Chain::of(books));
+        let [totals, pages, head, accounts] = prefixes().map(|it| Excerpt::of(books, it));
+        let chain = Chain::of(books);
         let open = chain.part(chain.open_volume(), Part::Links, NO_ARCHIVE);
-        let (open_links, roots) = (open.unwrap_or_default().into(), [zone.root(), books.root()]);
-        Self { seal: version.seal().clone(), roots, excerpts, open_links }
+        let end = Some(([head, accounts], open.unwrap_or_default().into()));
+        let (seal, roots) = (version.seal().clone(), [zone.root(), books.root()]);
+        Self { seal, roots, excerpts: [totals, pages], end }
     }
 
     /// None if it is false.
     pub fn verify(&self, origin: &Name, key: &ZoneKey) -> Option<LastChanges> {
-        let (Self { seal, roots: [zone, root], excerpts, open_links }, claim) =
-            (self, self.seal.claim);
+        let (Self { seal, roots: [zone, root], excerpts, end }, claim) = (self, self.seal.claim);
         (seal.verify(origin, key) && seal::root(zone, root) == claim.root).then_some(())?;
-        let [totals, pages, head, accounts] =
-            std::array::from_fn(|at| excerpts[at].verify(root, prefixes()[at]));
+        let [totals, pages] = [0, 1].map(|at| excerpts[at].verify(root, prefixes()[at]));
+        let ([head, accounts], open_links) = match end {
+            Some((parts, links)) => {
+                ([0, 1].map(|at| parts[at].verify(root, prefixes()[2 + at])), &links[..])
+            }
+            None => {
+                let has_no_chain = excerpts[0].rules_out(root, prefixes()[0], prefixes()[2]);
+                ([has_no_chain.then(Trie::default), Some(Trie::default())], &[][..])
+            }
+        };
         let totals = totals?;
         let chain = Chain::with_links([&head?, &totals], open_links)?;
         let (mut idle_deletions, mut dropped_deletions) =
@@ -169,5 +189,25 @@ impl Since {
     /// Whether it may have a change of a volume that has this end and this latest time.
     fn begins_before(self, (end, latest_s): Moment) -> bool {
         self.covers((end - 1, latest_s))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Level, testing::Log};
+
+    #[test]
+    fn the_proof_of_a_site_of_0_2_0_is_taken_and_hides_no_chain() {
+        let mut log = Log::serving_at(Level(8), 1, 3);
+        let stamp_by_old_form = |log: &Log| {
+            let version = &log.versions.last().unwrap().0;
+            let LastChangesProof { seal, roots, excerpts, .. } = LastChangesProof::of(version);
+            let old: LastChangesProof = books::decode(&books::encode(&(seal, roots, excerpts)));
+            old.verify(&log.cluster.origin, &version.key()).map(|it| it.stamp().changes)
+        };
+        assert_eq!(stamp_by_old_form(&log), Some(0));
+        log.raise();
+        assert_eq!(stamp_by_old_form(&log), None);
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::prefix::bit;
-use super::{Hash, KEY_BITS, Prefix, Subtree, Trie, hash, read_at_most};
+use super::{EMPTY_HASH, Hash, KEY_BITS, Prefix, Subtree, Trie, hash, read_at_most};
 
 /// The entries under a prefix, and the hashes beside the way down to them, the highest first.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,16 @@ impl Excerpt {
             depth <= prefix.bits() && hash::climb(part.hash(), &key, &self.siblings) == *root;
         is_true.then(|| Trie::default().graft(Trie::default().graft(part).subtree(prefix)))
     }
+
+    /// Whether this excerpt of `prefix` also proves that nothing lies under `other`, which is outside it.
+    pub fn rules_out(&self, root: &Hash, prefix: Prefix, other: Prefix) -> bool {
+        let fork =
+            (0..other.bits()).find(|at| bit(&prefix.first(), *at) != bit(&other.first(), *at));
+        match fork.and_then(|at| self.siblings.get(at)) {
+            Some(beside) => *beside == EMPTY_HASH && self.verify(root, prefix).is_some(),
+            None => self.verify(root, other).is_some_and(|it| it.is_empty()),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -54,6 +64,9 @@ mod tests {
             let chunk = Excerpt::of(&trie_of(set & !2), prefix).chunk;
             let short = Excerpt { chunk, ..Excerpt::of(&trie, prefix) };
             assert_eq!(short.verify(&trie.root(), prefix).is_some(), set & 2 == 0);
+            let other = Prefix::new(&keys[4], 8);
+            let is_free = Excerpt::of(&trie, prefix).rules_out(&trie.root(), prefix, other);
+            assert_eq!(is_free, set & 16 == 0);
         }
     }
 }
