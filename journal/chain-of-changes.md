@@ -61,11 +61,13 @@ and the archive takes 205 bytes more. Most of the rest is probably images, since
 
 - The guess was that fewer entries would mean fewer bytes on disk. The records that `log` needs take all that is saved.
 - The first tail was bounded only by bytes. A registrar that replaced many large delegations could then move 16 MiB through it between two glances of the archiver, and so keep the changes before them out of every site's archive.
-  A volume now stays for 10 s after its end, up to 256 MiB of tail.
+  The first cure kept each volume for 10 s, up to 256 MiB of tail. That was in nobody's quota, and [let one registrar stop all updates](check-of-the-chain-and-proofs.md).
+  The tail is bounded by bytes again, and the store hands the archiver each version that closes a volume.
 
 ## What remains
 
 - A site that was away never fills its gaps by itself. If all seven disks are replaced within 30 days and nobody copies the files, those changes are gone.
+- If all sites lose power within a burst of over 12 MiB of links, before any has archived its start, those changes are in no archive. `log` reports the gap.
 - The archive is bounded by size, so a flood of changes shortens it: at 10,000 a second it holds twelve hours.
 - `log NAME` without `--since` fetches every digest, up to 5 GB. A Merkle tree over each digest would make that about 10 MB.
 - The simulator has no archive. The lab's test and the warden's cover it.

@@ -59,6 +59,8 @@ pub struct Folders {
     pub path: OnceLock<PathBuf>,
     /// Where the segments of a large zone are. Without them, every image holds the whole zone.
     pub segments: OnceLock<Arc<Segments>>,
+    /// See [`Store::closings`].
+    pub closings: OnceLock<mpsc::Sender<septet_ledger::chain::Chain>>,
     /// The site's other data folders, which it reads until its own holds a version that names it.
     pub sources: Vec<Arc<dyn DataFolder>>,
 }
@@ -165,6 +167,7 @@ impl Follower {
         )
         .await?;
         store.seals = folders.path.get().map(|it| Seals::in_folder(it.clone(), &self.node.cluster));
+        store.closings = folders.closings.get().cloned();
         let mut fetcher = snapshot::Fetcher::default();
         // Rule: until it has stored a roster that names it, its predecessor may hold the only copy
         // of that version, and may not be running.

@@ -48,6 +48,7 @@ use prune::StoredFile;
 use segments::{Layout, Occasion};
 use septet_ledger::{
     ProblemKind, State, Version,
+    chain::Chain,
     handover::{MIN_SEGMENTED_BYTES, segment_file_name},
 };
 use septet_zone::trie::Trie;
@@ -129,6 +130,8 @@ pub struct Store<E: Runtime> {
     next_glance_ms: u64,
     /// Only a real process has a warden that reads them.
     pub seals: Option<Seals>,
+    /// The same for the archive of changes. It gets the chain of each stored version that closes a volume.
+    pub closings: Option<mpsc::Sender<Chain>>,
 }
 
 /// Writes the zone from which a founding incarnation starts.
@@ -235,6 +238,7 @@ impl<E: Runtime> Store<E> {
             next: Next::Segments(Occasion::Loaded),
             next_glance_ms: 0,
             seals: None,
+            closings: None,
         };
         Ok((store, found))
     }
@@ -351,8 +355,13 @@ impl<E: Runtime> Store<E> {
                 _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
                     let heights: Vec<_> = batch.iter().map(|next| next.version.height()).collect();
+                    let closings = self.closings_in(&batch);
                     self.store(batch).await?;
                     self.note_seal(&newest)?;
+                    // Nothing waits for the archive.
+                    for (to, chain) in self.closings.iter().cycle().zip(closings) {
+                        let _if_it_has_room = to.try_send(chain);
+                    }
                     heights.into_iter().for_each(|h| node.meter.passed(Stage::Storing, h));
                     let salt_before = stored.get().map(|it| it.state().zone.salt());
                     self.lacks_segments |= salt_before.is_some_and(|it| it != newest.state().zone.salt());
@@ -366,6 +375,14 @@ impl<E: Runtime> Store<E> {
                 },
             }
         }
+    }
+
+    /// The chains of those versions that close a volume. A burst can push it out of the very next one.
+    fn closings_in(&self, batch: &[ToStore]) -> Vec<Chain> {
+        let chain = |version: &Arc<Version>| Chain::of(&version.state().books);
+        let mut open = self.newest.as_ref().map_or(0, |it| chain(it).open_volume().number);
+        let closes = |it: &Chain| std::mem::replace(&mut open, it.open_volume().number) != open;
+        batch.iter().map(|it| chain(&it.version)).filter(closes).collect()
     }
 
     /// To be called once `version` is flushed, and before it counts as stored.

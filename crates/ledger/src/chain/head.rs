@@ -17,15 +17,12 @@ pub const MAX_VOLUMES: u64 = 20_000;
 /// The books keep the digests that hold the last so many names, but no more than [`MAX_DIGESTS`].
 pub const WINDOW_NAMES: u64 = 500_000;
 const MAX_DIGESTS: u64 = 4096;
-/// The tail has the open volume and at least two before it, so a site has time to store each.
+/// The tail has the open volume and about two before it, for a replica that starts or takes over. It is
+/// in nobody's quota, so no burst of changes may leave it longer.
 const TAIL_BYTES: u64 = 4 * VOLUME_BYTES;
-/// Nor does a volume leave it within so many seconds of its end, unless the tail is at these limits. A
-/// burst of large changes could otherwise keep the changes before it out of every archive.
-const TAIL_S: u64 = 10;
-const MAX_TAIL_BYTES: u64 = 256 << 20;
-const MAX_TAIL_LINKS: u64 = 3 * VOLUME_LINKS;
+const TAIL_LINKS: u64 = 3 * VOLUME_LINKS;
 /// One large link takes the room of many small ones, and no version may be slow for that.
-const DROPPED_LINKS_PER_VERSION: usize = 1024;
+const DROPPED_LINKS_PER_VERSION: u64 = 1024;
 /// A version with more changes makes several links, since an entry of the books is fetched whole.
 const LINK_BYTES: usize = 256 << 10;
 
@@ -35,8 +32,6 @@ struct Tail {
     /// The number of the oldest.
     first: u64,
     bytes: u64,
-    /// The oldest volume that is whole among them.
-    next_volume: u64,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -84,7 +79,6 @@ impl Head {
         progress: &Progress,
         mut entries: &[(NameKey, Vec<u8>)],
     ) {
-        self.drop_links(books, progress.time_ms / 1000);
         while !entries.is_empty() {
             let mut bytes = 0;
             let has_room = |it: &&(_, Vec<u8>)| (bytes < LINK_BYTES, bytes += it.1.len()).0;
@@ -104,28 +98,18 @@ impl Head {
         }
     }
 
-    fn drop_links(&mut self, books: &mut Overlay, date_s: u64) {
-        let Tail { first, bytes, next_volume } = &mut self.tail;
-        let mut next = None;
-        for _ in 0..DROPPED_LINKS_PER_VERSION {
-            let is_full = *bytes > MAX_TAIL_BYTES || self.open.links.end - *first > MAX_TAIL_LINKS;
-            if !is_full && *bytes <= TAIL_BYTES || *first == self.open.links.start {
-                break;
-            }
-            if *next_volume < self.open.number {
-                let whole = next.get_or_insert_with(|| volume(books, *next_volume));
-                if *first == whole.links.start {
-                    if !is_full && date_s.abs_diff(whole.latest_s.into()) < TAIL_S {
-                        break;
-                    }
-                    (*next_volume, next) = (*next_volume + 1, None);
-                }
-            }
+    /// Shortens the tail, and says whether it has. Each version does this before it adds any link, so a
+    /// volume is whole in the version that closes it.
+    pub fn drop_links(&mut self, books: &mut Overlay) -> bool {
+        let (Tail { first, bytes }, open) = (&mut self.tail, &self.open.links);
+        let (start, end) = (*first, open.start.min(*first + DROPPED_LINKS_PER_VERSION));
+        while *first < end && (*bytes > TAIL_BYTES || open.end - *first > TAIL_LINKS) {
             let key = key(CHAIN_LINKS, *first);
             *bytes -= books.get(&key).expect("the tail is whole").len() as u64;
             books.put(key, None);
             *first += 1;
         }
+        *first > start
     }
 
     fn close_volume(&mut self, books: &mut Overlay) {

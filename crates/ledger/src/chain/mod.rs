@@ -5,7 +5,7 @@
 //!
 //! | In the books | Of | For |
 //! |---|---|---|
-//! | Its links, which make the *tail* | The last 16 MiB, or 10 s if that is more | The sites, to store each volume in their archives |
+//! | Its links, which make the *tail* | The last 16 MiB, and those of the version itself | The sites, to store each volume in their archives |
 //! | Its digest, which make the *window* | The last [`WINDOW_NAMES`] | Execution, to tell that a name is untouched |
 //! | Its hashes | The last [`MAX_VOLUMES`] | Readers, to verify it wherever it comes from |
 //!

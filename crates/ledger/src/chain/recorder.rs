@@ -93,7 +93,7 @@ impl Recorder {
 
     /// Adds its changes to the chain.
     pub fn finish(mut self, books: &mut Overlay) {
-        if !self.entries.is_empty() || self.has_idle_deletions {
+        if self.head.drop_links(books) || !self.entries.is_empty() || self.has_idle_deletions {
             self.head.append(books, &self.progress, &self.entries);
             self.head.changes += u64::from(self.has_idle_deletions);
             books.put(CHAIN_HEAD, Some(books::encode(&self.head)));

@@ -182,14 +182,12 @@ fn a_few_outcomes_that_stay_keep_few_others_in_the_index() {
 }
 
 #[test]
-fn a_burst_pushes_no_volume_out_before_the_sites_can_store_it() {
+fn a_burst_is_whole_in_its_own_version_and_leaves_the_books_without_a_further_change() {
     let mut site = Site::default();
     site.version(confirmed(0..1));
-    site.height += 1000;
     site.version((0..30_000).map(large));
-    (0..9).for_each(|_| site.version(confirmed(0..1)));
     site.store();
     assert_eq!(site.archive.len(), 7);
-    site.version(confirmed(0..1));
+    site.version([]);
     assert!(site.books.size_bytes() < 18 << 20);
 }

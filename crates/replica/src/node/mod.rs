@@ -192,6 +192,7 @@ impl Replica {
                 limits,
                 room,
                 path: OnceLock::new(),
+                closings: OnceLock::new(),
                 sources,
             },
             likely: Arc::default(),

@@ -1,7 +1,7 @@
 //! The site's archive of the chain of changes, which its warden keeps.
 //!
-//! Nothing waits for it. A closed volume stays in the books for a while, and is handed over from there. So
-//! a replica that starts, or that takes over, makes up for what the one before it had not yet stored.
+//! Nothing waits for it. A volume is handed over from the version that closes it, and stays in the books for
+//! a while. So a replica that starts, or that takes over, makes up for what the one before it had not yet stored.
 
 use crate::Replica;
 use bytes::Bytes;
@@ -18,8 +18,11 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use tokio::sync::mpsc::{Receiver, channel};
 
-/// A closed volume is in the books for at least 10 s.
+/// Each holds some megabytes of links that the books may have dropped.
+const MAX_WAITING_CLOSINGS: usize = 32;
+/// How often it looks for volumes that came in another way than by a version that it has stored in force.
 const GLANCE: Duration = Duration::from_millis(200);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
@@ -68,21 +71,30 @@ impl Archive {
     }
 
     /// Adds each volume once `replica` has stored the version that closes it.
-    pub async fn keep_up(self: Arc<Self>, replica: Arc<Replica>) {
+    pub async fn keep_up(self: Arc<Self>, replica: Arc<Replica>, mut closings: Receiver<Chain>) {
         let mut added = 0;
         while self.0.is_some() {
-            tokio::time::sleep(GLANCE).await;
-            let stored = replica.stored().filter(|_| replica.chain.is_in_force());
-            let chain = stored.map(|version| Chain::of(&version.state().books));
-            let Some(chain) = chain.filter(|it| it.open_volume().number != added) else { continue };
+            let closing = tokio::time::timeout(GLANCE, closings.recv()).await.ok().flatten();
+            let chain = closing.or_else(|| Some(Chain::of(&replica.stored()?.state().books)));
+            let is_due =
+                |it: &Chain| it.open_volume().number != added && replica.chain.is_in_force();
+            let Some(chain) = chain.filter(is_due) else { continue };
             let (archive, closed) = (self.clone(), chain.open_volume().number);
             match tokio::task::spawn_blocking(move || archive.add_from(&chain)).await {
                 Ok(Err(error)) => {
                     tracing::warn!("cannot add to the archive of changes: {error}");
-                    tokio::time::sleep(REST_AFTER_FAILURE).await;
+                    let discard = async { while closings.recv().await.is_some() {} };
+                    let _rested = tokio::time::timeout(REST_AFTER_FAILURE, discard).await;
                 }
                 _ => added = closed,
             }
         }
     }
+}
+
+/// Has the store of `replica`, which has not been loaded yet, tell of each volume that closes.
+pub fn closings_of(replica: &Replica) -> Receiver<Chain> {
+    let (sender, closings) = channel(MAX_WAITING_CLOSINGS);
+    replica.folders.closings.get_or_init(|| sender);
+    closings
 }
