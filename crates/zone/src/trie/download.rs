@@ -16,6 +16,8 @@ const DIGEST_BYTES: usize = 8;
 const MAX_DEPTH: usize = 21;
 /// A row for each part of a summary, and room for those that are cut further.
 const MAX_ROWS: usize = 3 << (MAX_DEPTH - 1);
+/// A chunk exceeds the usual size only if it has one entry. None comes near this, in the zone or the books.
+const MAX_ENTRY_BYTES: u64 = 16 << 20;
 
 /// The start of the hash of each prefix of one length, in their order.
 pub struct Summary(Vec<u8>);
@@ -115,7 +117,7 @@ impl Download {
     }
 
     /// Reads an image and not a byte more. No chunk is read unless its root `is_trusted`, and a
-    /// false one costs no more memory than a chunk of the usual size can.
+    /// false one costs no more memory than a chunk of the usual size or one large entry can.
     pub fn read_from(
         &mut self,
         mut reader: impl Read,
@@ -124,7 +126,7 @@ impl Download {
         let (salt, rows) = image::read_table::<MAX_ROWS>(&mut reader)?;
         let mut rest = rows.as_slice();
         let root = add_up(Prefix::ALL, &mut rest, &mut |_| {}).filter(|_| rest.is_empty());
-        let is_modest = rows.iter().all(|row| row.length_bytes <= CHUNK_BYTES as u64);
+        let is_modest = rows.iter().all(|row| row.length_bytes <= MAX_ENTRY_BYTES);
         if !(is_modest && root.as_ref().is_some_and(is_trusted)) {
             return Err(DownloadError::Mismatch);
         }
@@ -134,6 +136,9 @@ impl Download {
         for row in &rows {
             if row.length_bytes > 0 {
                 let chunk = image::read_chunk(&mut reader, row)?;
+                if !Subtree::is_within(CHUNK_BYTES, &chunk) {
+                    return Err(DownloadError::Mismatch);
+                }
                 let part = Subtree::decode(row.prefix, &chunk, salt).ok();
                 let part =
                     part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?;
@@ -175,5 +180,25 @@ fn add_up(prefix: Prefix, rows: &mut &[Row], note_empty: &mut impl FnMut(Prefix)
             let left = add_up(left, rows, note_empty)?;
             Some(hash::inner(&left, &add_up(right, rows, note_empty)?))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Such as a provider's leaf, or a digest in the books.
+    #[test]
+    fn an_entry_may_be_larger_than_a_chunk_and_several_may_not() {
+        let sizes = [10, 4 * CHUNK_BYTES, 10];
+        let trie = Trie::from_sorted((0..).zip(sizes).map(|(key, it)| ([key; 20], vec![7; it])));
+        let taken = |rows: &[Row]| {
+            let mut image = Vec::new();
+            trie.write_rows(rows, &mut image).unwrap();
+            Download::default().read_from(&image[..], |_| true).ok().map(|it| it.root())
+        };
+        assert_eq!(taken(&Vec::from_iter(trie.rows(Prefix::ALL))), Some(trie.root()));
+        let length_bytes = trie.chunk_bytes(Prefix::ALL) as u64;
+        assert_eq!(taken(&[Row { prefix: Prefix::ALL, hash: trie.root(), length_bytes }]), None);
     }
 }
