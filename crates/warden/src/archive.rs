@@ -28,6 +28,7 @@ const MAX_ARCHIVE_BYTES: u64 = 96 << 30;
 const MAX_VOLUME_BYTES: u64 = 32 << 20;
 /// A disk that something else has filled for a while must not cost the whole archive.
 const MAX_REMOVED_AT_ONCE: usize = 3;
+const BLOCK_BYTES: u64 = 4096;
 const DRAFT: &str = "draft";
 
 /// Serves one process, on a thread of its own, until this is dropped.
@@ -89,6 +90,11 @@ fn room_bytes(folder: &Folder) -> io::Result<u64> {
     Ok((disk.blocks_available() * disk.fragment_size()).saturating_sub(needed))
 }
 
+/// What a file of this length takes. A hostile replica could otherwise fill a small disk with tiny ones.
+fn on_disk(bytes: u64) -> u64 {
+    bytes.max(1).next_multiple_of(BLOCK_BYTES)
+}
+
 /// A file has its name only when it is whole and flushed. The oldest go first, by this machine's clock,
 /// since a replica chooses the names.
 fn add(dir: &Path, name: VolumeName, contents: &[u8], room_bytes: u64) -> io::Result<()> {
@@ -104,11 +110,11 @@ fn add(dir: &Path, name: VolumeName, contents: &[u8], room_bytes: u64) -> io::Re
     let _usually_absent = fs::remove_file(&draft);
     let about = |entry: fs::DirEntry| {
         let about = entry.metadata().ok().filter(fs::Metadata::is_file)?;
-        Some((about.modified().ok()?, entry.path(), about.len()))
+        Some((about.modified().ok()?, entry.path(), on_disk(about.len())))
     };
     let mut volumes = Vec::from_iter(fs::read_dir(dir)?.flatten().filter_map(about));
     volumes.sort_unstable();
-    let (taken, new) = (volumes.iter().map(|it| it.2).sum::<u64>(), contents.len() as u64);
+    let (taken, new) = (volumes.iter().map(|it| it.2).sum::<u64>(), on_disk(contents.len() as u64));
     let most = MAX_ARCHIVE_BYTES.min((taken + room_bytes) / 2);
     let (mut freed, mut count) = (0, volumes.len() as u64);
     for (_, oldest, bytes) in volumes.iter().take(MAX_REMOVED_AT_ONCE) {
@@ -141,18 +147,29 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let dir = &data.path().join("archive");
         let on_disk_of = |disk: u64, number, byte| {
-            let room = disk.saturating_sub(100 * numbers(dir).len() as u64);
+            let room = disk.saturating_sub(numbers(dir).len() as u64) * BLOCK_BYTES;
             add(dir, (number, [0; 8]), &[byte; 100], room)
         };
-        (0..12).for_each(|number| on_disk_of(2000, number, 1).unwrap());
+        (0..12).for_each(|number| on_disk_of(20, number, 1).unwrap());
         assert_eq!(numbers(dir), Vec::from_iter(2..12), "it takes half of the disk");
-        on_disk_of(2000, 11, 2).unwrap();
+        on_disk_of(20, 11, 2).unwrap();
         assert_eq!(fs::read(path(dir, (11, [0; 8]))).unwrap(), [1; 100]);
 
-        on_disk_of(1000, 12, 1).unwrap();
+        on_disk_of(10, 12, 1).unwrap();
         assert_eq!(numbers(dir), Vec::from_iter(5..13));
         let empty = &data.path().join("other");
-        let refused = add(empty, (0, [0; 8]), &[1; 100], 150).unwrap_err();
+        let refused = add(empty, (0, [0; 8]), &[1; 100], 6000).unwrap_err();
         assert_eq!((refused.kind(), numbers(empty)), (io::ErrorKind::StorageFull, vec![]));
+    }
+
+    #[test]
+    fn tiny_files_count_with_the_blocks_that_they_take() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = &data.path().join("archive");
+        for number in 0..20 {
+            let room = (20 - numbers(dir).len() as u64) * 4096;
+            add(dir, (number, [0; 8]), &[1][..number as usize % 2], room).unwrap();
+        }
+        assert_eq!(numbers(dir).len(), 10);
     }
 }
