@@ -447,3 +447,48 @@ fn a_read_error_names_the_file_and_deletes_nothing() {
         assert_eq!(reopen(&ctx, &log).await.1, Some(third));
     });
 }
+
+/// Gives 20 names three other name servers, whose names are long.
+fn large_update(number: usize, now_s: u32) -> Bytes {
+    let mut message = b"\0\0\x28\0\0\x01\0\0\0\x50\0\0\x05quill\0\0\x06\0\x01".to_vec();
+    for name in b'a'..b'u' {
+        let owner = [1, name, 0xc0, 12];
+        message.extend([&owner[..], b"\0\x02\0\xff\0\0\0\0\0\0"].concat());
+        for host in 0..3 {
+            let label = format!("\x3c{:060}", 3 * number + host).repeat(4);
+            message.extend(
+                [&owner[..], b"\0\x02\0\x01\0\0\0\x3c\0\xf5", label.as_bytes(), &[0]].concat(),
+            );
+        }
+    }
+    let validity = septet_zone::Validity { inception: now_s, expiration: now_s + 60 };
+    let key = septet_ledger::testing::registrar_key();
+    septet_ledger::update::sign(message, &"r1.".parse().unwrap(), &key, validity).into()
+}
+
+#[test]
+fn the_archive_gets_a_volume_that_comes_and_goes_within_one_flush() {
+    let mut log = Log::serving(1, 0);
+    let (first, now_s) = (log.versions.len(), (log.time_ms / 1000) as u32);
+    log.append(|block| block.updates = (0..700).map(|it| large_update(it, now_s)).collect());
+    assert_eq!(Chain::of(&log.state().books).open_volume().changes.end, 700 * 20);
+    log.idle(100_000).unwrap();
+    let has_first = |chain: &Chain| chain.has_in_tail(&chain.volume(0).unwrap());
+    assert!(!has_first(&Chain::of(&log.state().books)));
+
+    let ((sender, queue), (to_archive, mut closings)) = (mpsc::channel(2), mpsc::channel(2));
+    for (version, step) in &log.versions[first..] {
+        let next = ToStore { version: version.clone().into(), step: Some(encode(step)) };
+        assert!(sender.try_send(next).is_ok());
+    }
+    drop(sender);
+    Runner::default().start(|ctx| async move {
+        let follower = crate::Follower::for_test_in(log.cluster.clone());
+        let mut store = reopen(&ctx, &log).await.0;
+        store.replace(&log.versions[first - 1].0).await.unwrap();
+        (store.newest, store.closings) =
+            (Some(log.versions[first - 1].0.clone().into()), Some(to_archive));
+        store.run(&follower.node, &follower.stored, queue).await.unwrap_err();
+    });
+    assert!(has_first(&closings.try_recv().unwrap()) && closings.try_recv().is_err());
+}
