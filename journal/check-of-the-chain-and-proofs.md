@@ -28,6 +28,7 @@ A smaller cap on the tail was weighed and dropped. A small disk holds two images
 | 120,000 outcomes that expire in one second, with replays around that second | None took effect twice. The slowest update meanwhile took 143 ms |
 | 3,800 random updates and 64 orders on names, look-alikes and a provider, in part beside a site that forges referrals | `log`, applied to the first export, gave the records, owners and holds of each later one. The guard answered as the honest sites did, and no proof had a label that its answer lacks |
 | Collisions with a look-alike that is locked, reserved, held, the registry's, a provider, or the home of the zone's name server, and a chain of 31 | Each was held, its used glue stayed, and the export verified and was imported again |
+| Packed segments: 405,000 delegations, 3,000 of them with odd names, servers and glue, and a provider of 1,800 hosts. Then 25,000 updates, two recoveries and a kill of all replicas. This ran with the fixes | The export and an AXFR matched the record. Three sites, a mirror and the guard gave the same 151 referrals as before |
 | A stranger asks for `/changes`, volumes, `/state`, `/history` and transfers | All were refused, and the serial did not tick for them |
 | A serial period of 30 s, with about 90 transfers and exports from sites, a mirror and a guard, across a pause, a cold recovery and a kill of all | Each that ended had all updates that were saved before it began. No serial had two zones, or fell |
 
@@ -36,4 +37,4 @@ The sandbox keeps a replica from changing an archive's file through the descript
 
 ## What was not tried
 
-Seven sites, long links, real power cuts, a hostile replica's own requests to the archive, and forged proofs beyond those of the lab. On a disk with under about six times the state, the archive stays empty, and `log` reports that as a gap.
+The upgrade with packed segments, seven sites, long links, real power cuts, a hostile replica's own requests to the archive, and forged proofs beyond those of the lab. On a disk with under about six times the state, the archive stays empty, and `log` reports that as a gap.
