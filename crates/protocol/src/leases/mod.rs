@@ -546,7 +546,7 @@ impl Leases {
     }
 
     /// The latest `time` that so many sites' grants have.
-    fn said_by(&self, sites: usize, time: fn(&Received) -> Duration) -> Duration {
+    fn said_by(&self, sites: usize, time: impl Fn(&Received) -> Duration + Copy) -> Duration {
         kth_greatest(self.grantors_by(time).map(time), sites)
     }
 
@@ -628,14 +628,14 @@ impl Leases {
 
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
     /// incarnation of each site. Of a moving site's two machines, the one that grants less counts.
-    fn grantors_by(&self, time: fn(&Received) -> Duration) -> impl Iterator<Item = &Received> {
+    fn grantors_by(&self, time: impl Fn(&Received) -> Duration) -> impl Iterator<Item = &Received> {
         self.grantors_among(|_| true, time)
     }
 
     fn grantors_among(
         &self,
         is_among: impl Fn(&Identity) -> bool,
-        time: fn(&Received) -> Duration,
+        time: impl Fn(&Received) -> Duration,
     ) -> impl Iterator<Item = &Received> {
         let of = |identity: &Identity| Some(&self.peers.get(identity)?.received);
         self.fence.roster.iter().filter(move |it| is_among(it)).filter_map(move |identity| {
@@ -686,8 +686,9 @@ impl Leases {
 
     /// When the grants behind that lease were asked for, at the earliest.
     pub fn lease_since(&self) -> Duration {
-        let terms = self.grantors().map(Received::term).filter(|it| it.until >= self.lease_until);
-        kth_greatest(terms.map(|it| it.since), self.quorum)
+        let is_behind_it = |it: &Received| it.term().until >= self.lease_until;
+        let since = |it: &Received| if is_behind_it(it) { it.term().since } else { Duration::ZERO };
+        self.said_by(self.quorum, since)
     }
 
     /// The same for a machine that may be paused with its clocks. No length of time counts there, so

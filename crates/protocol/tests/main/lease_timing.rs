@@ -348,3 +348,21 @@ fn a_version_waits_for_the_subleases_under_the_view_before_it_and_for_no_mirror(
         assert!((SUBLEASE * 102 / 100..=4 * MS).contains(&time), "{offers:?}: {time:?}");
     }
 }
+
+/// An outside clock vouches only for the time since then, and a lease needs both machines' grants.
+#[test]
+fn a_lease_dates_from_the_older_ask_that_either_machine_of_a_moving_site_has_answered() {
+    let successor = Peer { site: 5, identity: [55; 32] };
+    for (first, second) in [(successor, peer(5)), (peer(5), successor)] {
+        let mut holder = running(1, Timing::new(&Default::default()));
+        let moving = Some([peer(5).identity, successor.identity]);
+        holder.fence(Fence { moving, ..fence(1) }, START);
+        let later = START + 10 * MS;
+        holder.receive(first, grant(START, 100 * MS, 1), later);
+        for from in [peer(1), peer(2), peer(3), peer(4), second] {
+            holder.receive(from, grant(later, 80 * MS, 1), later);
+        }
+        holder.settle(later);
+        assert_eq!((holder.lease_since(), holder.lease_until()), (START, later + 80 * MS));
+    }
+}
