@@ -23,7 +23,11 @@ fn sim(delays: &str, options: &str, plan: Option<&str>) -> (bool, String) {
 
 /// Those of a run on the map in which no query is refused or waits too long.
 fn figures(options: &str, plan: Option<&str>) -> Value {
-    let (have_held, output) = sim(MAP, &format!("--seed 1 --log off {options}"), plan);
+    figures_of_seed(1, options, plan)
+}
+
+fn figures_of_seed(seed: u64, options: &str, plan: Option<&str>) -> Value {
+    let (have_held, output) = sim(MAP, &format!("--seed {seed} --log off {options}"), plan);
     let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     let is_prompt = figures["query_max_ms"].as_u64().unwrap() <= MAX_WAIT_MS;
     assert!(
@@ -115,6 +119,15 @@ fn lost_packets_beside_two_dead_sites_get_no_query_refused() {
 #[should_panic(expected = "queries are refused or late")]
 fn known_bug_22_nor_do_they_at_sites_that_ask_their_peers() {
     figures(&format!("{LOSSY} --clock peers"), None);
+}
+
+/// Which seeds show it changes with every schedule. The first that does ends the test.
+#[test]
+#[should_panic(expected = "queries are refused or late")]
+fn known_bug_22_nor_do_they_with_any_seed_at_sites_that_have_a_timekeeper() {
+    for seed in 1..=20 {
+        figures_of_seed(seed, &format!("{LOSSY} --clock timekeeper"), None);
+    }
 }
 
 #[test]

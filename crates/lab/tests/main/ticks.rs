@@ -36,6 +36,15 @@ fn with_a_period_of_three_seconds_few_denials_wait() {
     assert!(waiting[0] < 60 && waiting[1] < 20, "{waiting:?} in a thousand wait");
 }
 
+/// A cluster that was founded by an earlier release has none.
+#[test]
+#[should_panic(expected = "most denials wait")]
+fn known_bug_393_without_a_period_most_denials_are_answered_at_once() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let waiting = waiting_permille(SerialPeriod::OFF, map, 12);
+    assert!(waiting < 500, "most denials wait: {waiting} in a thousand");
+}
+
 #[test]
 fn by_default_most_denials_between_far_sites_are_answered_at_once() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
