@@ -1,4 +1,4 @@
-//! Names for peers, and for the parts of the state.
+//! Names for peers, their runs and views, and for the parts of the state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::Site;
@@ -14,6 +14,12 @@ pub struct Peer {
     /// The key that its link has proved.
     pub identity: Identity,
 }
+
+/// Names one run of a replica. Fences and grants do not outlive it.
+pub type Run = [u8; 16];
+
+/// An epoch, and a view of it.
+pub type Round = (u64, u64);
 
 /// The MAC of a grant.
 pub type Tag = [u8; 32];

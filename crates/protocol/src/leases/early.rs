@@ -29,7 +29,7 @@
 //! [bystanders](super::bystanders) does not answer.
 
 use super::{Bystanders, Fence, Run, bystanders::Attestations};
-use crate::wire::Round;
+use crate::ids::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::Site;
 use septet_zone::trie::Hash;

@@ -5,7 +5,7 @@
 //! renews both leases, and neither end needs to know the other's clock or the delay between them.
 
 use super::{Early, EarlyReport, Grant, Heights, Message, Reach, Run};
-use crate::wire::Round;
+use crate::ids::Round;
 use std::{collections::BTreeMap, time::Duration};
 
 /// The allowance for clocks that run up to 1% fast or slow.

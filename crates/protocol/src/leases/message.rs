@@ -1,11 +1,11 @@
 //! What replicas say to each other about leases.
 
 use super::{EarlyReport, Heights, Reach};
-use crate::{Identity, Tag, wire::Round};
+use crate::{
+    Identity, Tag,
+    ids::{Round, Run},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
-
-/// Names one run of a replica. Fences and grants do not outlive it.
-pub type Run = [u8; 16];
 
 /// Each peer is sent one at every renewal, and one whenever the sender has fenced or released more.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

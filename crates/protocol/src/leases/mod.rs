@@ -42,15 +42,16 @@ mod probation;
 mod sublease;
 mod urgent;
 
+pub use crate::ids::Run;
 pub use bystanders::Bystanders;
 pub use early::{Ballot, EarlyReport, Prospect, Reach, Tip};
 pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
-pub use message::{ConditionalRelease, Grant, Message, Run};
+pub use message::{ConditionalRelease, Grant, Message};
 pub use sublease::SUBLEASE;
 pub use urgent::URGENT_ASK_PERIOD;
 
-use crate::{Identity, Peer, Timing, timing::MAX_STRETCH, wire::Round};
+use crate::{Identity, Peer, Timing, ids::Round, timing::MAX_STRETCH};
 use deferred::Deferred;
 use early::{Acceptances, Early};
 pub(crate) use grants::with_drift;

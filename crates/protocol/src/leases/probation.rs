@@ -8,7 +8,7 @@
 //! If a leader has left a block undecided that this replica has released early, queries wait for that
 //! block, and any site may be the leader's accomplice. So all are on probation until it is decided.
 
-use crate::wire::Round;
+use crate::ids::Round;
 use septet_ledger::Site;
 use std::{collections::BTreeMap, time::Duration};
 

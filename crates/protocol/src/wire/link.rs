@@ -1,6 +1,6 @@
 //! What replicas send over their authenticated links.
 
-use crate::leases::Run;
+use crate::ids::Run;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_ledger::{Block, Notice, Site};

@@ -1,6 +1,6 @@
 //! What sites tell each other to find out that a disk has lost votes.
 
-use crate::{Identity, encode};
+use crate::{Identity, encode, ids::Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
@@ -71,9 +71,6 @@ pub struct Recollection {
     /// The newest that the peer knows.
     pub finalizations: Vec<Bytes>,
 }
-
-/// An epoch, and a view of it.
-pub type Round = (u64, u64);
 
 /// Keeps an old answer from passing for a new one.
 pub type Nonce = [u8; 16];

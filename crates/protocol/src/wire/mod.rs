@@ -7,6 +7,7 @@ mod link;
 mod marks;
 mod transfer;
 
+pub use crate::ids::Round;
 pub use link::{BatchId, BlockMessage, DateReport, Gossip, Lane, Outline, SigningMessage};
-pub use marks::{Mark, Nonce, Recollection, Round, SignedMark, SignedVoteStatus, VoteStatus};
+pub use marks::{Mark, Nonce, Recollection, SignedMark, SignedVoteStatus, VoteStatus};
 pub use transfer::{Envelope, Reply, Request};
