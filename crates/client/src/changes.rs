@@ -1,6 +1,10 @@
 //! Fetching the chain of changes, from sites that are not trusted.
 
-use crate::{Cluster, ReplicaEntry, current::Informed, http};
+use crate::{
+    Cluster, ReplicaEntry,
+    current::{Informed, Present},
+    http,
+};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use septet_ledger::{
@@ -46,6 +50,14 @@ pub fn recent_changes(cluster: &Cluster) -> Option<LastChanges> {
     let mut claims = Vec::from_iter(http::seals(cluster).into_iter().map(|it| it.1.seal.claim));
     claims.sort_by_key(|claim| Reverse(claim.time_ms));
     last_changes(cluster, claims.get(cluster.threshold() - 1)?)
+}
+
+/// The same, and whether f + 1 sites vouch that it has every change that was saved before this call.
+pub fn current_changes(cluster: &Cluster) -> Option<(LastChanges, bool)> {
+    let present = Present::ask(cluster, cluster.zone_key().ok()?);
+    let changes = recent_changes(cluster)?;
+    let is_current = present.is_some_and(|it| it.is_covered_by(&changes.claim));
+    Some((changes, is_current))
 }
 
 /// How one site has served a reader of volumes.

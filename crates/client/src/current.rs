@@ -74,11 +74,14 @@ impl Present {
 
     /// Whether `version` is current.
     pub fn vouches_for(&self, version: &SealedPauses) -> bool {
-        self.is_said_by_enough(|Statement { fence, newest, .. }| {
-            *fence <= version.height()
-                && may_precede(&newest.seal.claim, &version.seal.claim)
-                && newest.agrees_with(version)
+        self.is_said_by_enough(|it| {
+            it.is_covered_by(&version.seal.claim) && it.newest.agrees_with(version)
         })
+    }
+
+    /// The same for a version whose pauses are not known.
+    pub fn is_covered_by(&self, claim: &Claim) -> bool {
+        self.is_said_by_enough(|it| it.is_covered_by(claim))
     }
 
     fn is_said_by_enough(&self, says: impl Fn(&Statement) -> bool) -> bool {
@@ -162,6 +165,10 @@ fn may_precede(first: &Claim, second: &Claim) -> bool {
 }
 
 impl Statement {
+    fn is_covered_by(&self, claim: &Claim) -> bool {
+        self.fence <= claim.height && may_precede(&self.newest.seal.claim, claim)
+    }
+
     fn ask(cluster: &Cluster, zone_key: ZoneKey, site: &ReplicaEntry, nonce: u64) -> Option<Self> {
         let (fence, signed): (u64, String) =
             http::ask(site, &format!("/fence/{nonce}"), MAX_FENCE_BYTES)?;

@@ -53,7 +53,7 @@ mod trust;
 mod update;
 mod window;
 
-pub use changes::{archive, last_changes, recent_changes};
+pub use changes::{archive, current_changes, last_changes, recent_changes};
 pub use client::Client;
 pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
 pub use current::current_status;

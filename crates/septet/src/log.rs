@@ -28,7 +28,7 @@ use std::{
 Exit status:
   0  all such changes are listed, as far back as the cluster keeps them
   1  it failed
-  2  no site gives some of the changes, and each gap has its line")]
+  2  some changes may be missing, and a warning says which")]
 pub struct Options {
     /// Only those of this delegation with its glue, of this host, or of this name of the registry's own
     #[arg(value_parser = import::parse_name)]
@@ -74,7 +74,7 @@ fn parse_date(text: &str) -> Option<SystemTime> {
 pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCode> {
     log_to_stderr();
     let cluster = Cluster::load(cluster)?;
-    let proven = septet_client::recent_changes(&cluster).context(NO_PROOF)?;
+    let (proven, is_current) = septet_client::current_changes(&cluster).context(NO_PROOF)?;
     let (chain, registrars) = (&proven.chain, &proven.registrars);
     let named = |by: String| {
         registrars.named(&by).with_context(|| format!("no registrar has the name {by}"))
@@ -92,6 +92,13 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let volumes = Vec::from_iter(chain.volumes());
     let archive = septet_client::archive(&cluster);
     let (mut count, mut status, mut previous_s) = (0, ExitCode::SUCCESS, None);
+    if !is_current {
+        let until = date(proven.claim.time_ms / 1000);
+        note(format_args!(
+            "warning: too few sites vouch that no change after {until} is missing: see `septet status`"
+        ));
+        status = UNKNOWN.into();
+    }
     let mut gap: Option<(Option<u32>, u32)> = None;
     for volume in volumes.iter().rev() {
         let has_any = u64::from(volume.latest_s) >= since_ms / 1000;

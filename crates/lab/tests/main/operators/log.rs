@@ -58,3 +58,16 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     });
     assert!(code == Some(2) && printed.contains("no site gives the changes until"), "{printed}");
 }
+
+#[test]
+fn in_an_outage_the_log_warns_that_the_latest_changes_may_be_missing() {
+    let cluster = Cluster::builder().sites(4).args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster);
+    cluster.save("r1", "update add ink.quill. 60 NS b.");
+    assert!(shell.succeed("log --cluster cluster.json").contains("ink.quill."));
+    [3, 4].into_iter().for_each(|site| cluster.stop(site));
+    wait_until("the survivors' leases have ended", || {
+        let (code, printed) = shell.run("log --cluster cluster.json");
+        code == Some(2) && printed.contains("too few sites vouch") && printed.contains("ink.quill.")
+    });
+}
