@@ -24,17 +24,9 @@ fn warm_takes_nothing_and_cold_takes_all_within_its_limit_and_resumes() {
     cluster.recover(1);
     assert!(transfers(&cluster).is_empty());
 
-    // Meanwhile the sources take in far more steps than they usually keep.
-    configure(&cluster, 1, "transfer_mb_per_s = 1");
-    let (began, heavy) = (Instant::now(), Load::start(&cluster, Weight::Heavy));
     Request::new(&cluster, 1, &["--cold"]).succeed();
     let [whole] = transfers(&cluster)[..] else { panic!("{:?}", transfers(&cluster)) };
-    assert!(whole > 10 * LIMIT_BYTES_PER_S, "{whole}");
-    // Each of its nine connections gets one chunk on credit.
-    assert!(began.elapsed().as_secs() >= whole / LIMIT_BYTES_PER_S - 3);
-    assert!(heavy.saved() * Load::HEAVY_BYTES > whole / 4);
-    heavy.audit(&cluster);
-
+    configure(&cluster, 1, "transfer_mb_per_s = 1");
     let request = Request::new(&cluster, 1, &["--cold"]);
     let image = cluster.site_dir(1).join("data/4/images/0000000000000000");
     let mut sizes = Vec::new();
@@ -46,6 +38,17 @@ fn warm_takes_nothing_and_cold_takes_all_within_its_limit_and_resumes() {
     request.succeed();
     let [_, rest] = transfers(&cluster)[..] else { panic!("{:?}", transfers(&cluster)) };
     assert!(rest < whole * 9 / 10, "{rest} of {whole}");
+
+    // Meanwhile the sources take in far more steps than they usually keep. That makes the state larger,
+    // so it comes last.
+    let (began, heavy) = (Instant::now(), Load::start(&cluster, Weight::Heavy));
+    Request::new(&cluster, 1, &["--cold"]).succeed();
+    let [_, _, whole] = transfers(&cluster)[..] else { panic!("{:?}", transfers(&cluster)) };
+    assert!(whole > 10 * LIMIT_BYTES_PER_S, "{whole}");
+    // Each of its nine connections gets one chunk on credit.
+    assert!(began.elapsed().as_secs() >= whole / LIMIT_BYTES_PER_S - 3);
+    assert!(heavy.saved() * Load::HEAVY_BYTES > whole / 4);
+    heavy.audit(&cluster);
 }
 
 /// It takes 100 s, mostly idle. At this period a small zone's recovery is overdue after 60 s.
