@@ -12,11 +12,13 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [outside-clock](outside-clock.md): how a machine rules out a pause without asking its peers, and the pauses in qemu.
 - [subleases](subleases.md): a mirror's lease of 4 ms, and why only the report of a fence is delayed.
 - [private-proofs](private-proofs.md): proofs that show only what their answer reads, and the salt that hides owners.
+- [packed-segments](packed-segments.md): a delegation in 110 bytes, and what unpacking costs.
 - [chain-of-changes](chain-of-changes.md): history and outcomes leave the trie's many entries. The archive, and `sync` without limits.
 - [group-commit](group-commit.md): votes share their flushes, and why each still takes two.
 - [uptime-reports](uptime-reports.md): the log's time under one leader.
 - [rejoin-in-terms](rejoin-in-terms.md): the rejoin, when votes run ahead.
 - [nullify-ahead](nullify-ahead.md): its rules and their model, before it is built.
+- [check-of-the-stable-leader](check-of-the-stable-leader.md): scenes on a stable leader that is not merged yet, and verdicts on the tests that it changes.
 - [look-alikes](look-alikes.md): labels that look like NSEC3 hashes, and providers with many hosts.
 - [pacemaker](pacemaker.md): one state machine without I/O for all timeouts, and what a stable leader must still change.
 - [sync-by-counts](sync-by-counts.md): why `sync` goes by counts, an export's own stamp, and the margin for dumps that lag.
