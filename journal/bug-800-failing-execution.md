@@ -20,3 +20,8 @@ A panic while the signatures are put into the trie is contained in the same way,
 
 **Test.** `a_block_that_cannot_be_executed_ends_no_process_and_breaks_no_promise` plants a panic at one, three and seven sites. `names_that_the_failed_block_cannot_change_are_served` expected its failure before.
 `no_blocks_change_more_than_is_found_without_executing_them` holds the bound against random updates and orders at levels 7 and 8. `known_bug_800_it_pledges_beside_a_raise_of_the_level` shows the rest.
+
+**A race in the scene.** The scene first planted the panic at one moment, although sites reach a block at different moments. Two tests failed when level 9 shifted the timing, and the replicas were not at fault.
+With three sites struck, they had begun the heights 15, 16 and 15. So site 2 passed block 16, which made five with the four sound sites. With seven struck, all but site 7 had put the signatures into version 18.
+Both versions were sealed, and the sites that had failed took them and restarted, as they should. The tests expected them to stay.
+The panic now strikes only above the highest block that any struck site has begun. Seeds, waits and assertions are unchanged. The scene no longer has sites that fail at different blocks, as it had by chance. Which change shifted the timing was not traced.
