@@ -30,7 +30,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [one-witness-file](one-witness-file.md): one flush of the witness for each vote, and how the old files are converted.
 - [real-sites-defaults-in-tests](real-sites-defaults-in-tests.md): half of the tests run with `never_paused = false`, and what failed with it.
 - [bug-1776-absent-and-pledging](bug-1776-absent-and-pledging.md): a hostile site counted as absent while its pledge counted too.
-- [bug-1777-slow-leader-keeps-its-turns](bug-1777-slow-leader-keeps-its-turns.md): open. The rule that benches a slow leader is marginal between near sites.
+- [bug-1777-slow-leader-keeps-its-turns](bug-1777-slow-leader-keeps-its-turns.md): under a light load, slow leaders were charged too little and forgiven too much.
 - [promise-check-level-9](promise-check-level-9.md): the promises, checked on recorded runs at level 9.
 - [check-of-the-upgrade](check-of-the-upgrade.md): an attempt to break the upgrade and the witnesses on real programs.
 - [review-of-changed-tests-0.3.0](review-of-changed-tests-0.3.0.md): the check of the tests that were changed or removed.

@@ -34,14 +34,14 @@ Each run has `--seed 1 --measure`. All ten have the same fingerprint before and 
 | D = 25, three slow disks for 8 s | 2,508 | 8,638 | 8,695 |
 | D = 25, one site cut off for 6 s beside two `grind` | 1,133 | 6,446 | 6,495 |
 
-## A bug that the move found, and that is open
+## A bug that the move found
 
-The table was measured with the pacemaker on the uptime. Of the seeds 0 to 7, all but seed 0 then kept their fingerprints. The leader of a cluster's first view is charged the whole reading of the clock, and the timers' clock begins at a year.
-Its average then stays above all others for about 70 laps, and raises the median against which leaders are judged. With the year added back, seed 0 had its old fingerprint, so the pacemaker now runs on the timers' clock.
+The table was measured with the pacemaker on the uptime. Of the seeds 0 to 7, all but seed 0 then kept their fingerprints. The leader of a cluster's first view was charged the whole reading of the clock, and the timers' clock begins at a year.
+Its average then stayed above all others for about 70 laps, and raised the median against which leaders are judged. With the year added back, seed 0 had its old fingerprint, so the pacemaker now runs on the timers' clock.
 
 The fix is to skip view 1 in `turn_ended`. We tried it, blamed it for a failure of `slow_leaders_lose_their_turns_at_the_default_timeouts`, and took it back. That was wrong: the test fails alike without the fix, and without the pacemaker.
-The other 19 simulated tests that we ran passed with the fix. It stays out so that this move changes no behaviour.
-`known_bug_the_time_before_the_first_view_is_charged_to_its_leader` shows the bug. It touches only the replicas that saw a new cluster's first view, until their first recovery.
+The other 19 simulated tests that we ran passed with the fix. It stayed out so that this move changed no behaviour, and came with the fix of [bug 1777](bug-1777-slow-leader-keeps-its-turns.md).
+`the_time_before_the_first_view_is_charged_to_nobody` tests it.
 
 ## One rule for recoveries, which was not taken
 

@@ -226,8 +226,10 @@ impl Pacemaker {
             }
             Event::CertificateFrom(site) => views.note_certificate(view, site),
             Event::Decided { leader, has_block } => {
-                let review = views.get(view).map(|it| it.review).unwrap_or_default();
-                self.reputation.turn_ended(round, leader, has_block.then_some(review), millis(now));
+                let View { review, timer, .. } = views.get(view).copied().unwrap_or_default();
+                let wait = timer.map_or(self.timing.idle, |it| it.wait);
+                let block = has_block.then_some(review);
+                self.reputation.turn_ended(round, leader, block, wait, millis(now));
             }
             Event::Busy => views.busy = views.busy.max(view),
             Event::Left { has_block } => {
@@ -360,10 +362,12 @@ impl Pacemaker {
 
     fn enter(&mut self, round: Round, leader: Site, sealed_height: u64, now: Duration) {
         let (backoff, timing) = (self.settle_backoff(now), &self.timing);
-        let proposes_at = now + if self.is_idle(round) { timing.idle } else { timing.pace };
+        let wait = if self.is_idle(round) { timing.idle } else { timing.pace };
+        let proposes_at = now + wait;
         let timer = Timer {
             leader,
             entered_at: now,
+            wait,
             proposal_due: proposes_at + timing.proposal_timeout(self.me, leader),
             votes_due: proposes_at + timing.view_timeout(self.me, leader),
             backoff,

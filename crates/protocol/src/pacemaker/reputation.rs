@@ -1,9 +1,10 @@
 //! Leader reputation: times every leader, and works out whom this replica accuses, as in Prime and Aardvark.
 //!
-//! A view costs the time for which it kept updates waiting, with a penalty if it produced no block
-//! or left waiting updates out. If it costs much more than the median leader's and its
-//! leader's distance explain, the excess is that leader's debt, which decays slowly. So one stall is not held
-//! against a site, and yet a leader cannot be slow now and then for long enough to show in a p99.
+//! A view costs the time for which it kept updates waiting, and at least all that it took beyond its
+//! leader's own wait for updates. There is a penalty if it produced no block or left waiting updates
+//! out. If it costs much more than the median leader's and its leader's distance explain, the excess
+//! is that leader's debt, which decays slowly. So one stall is not held against a site, and yet a
+//! leader cannot be slow now and then for long enough to show in a p99.
 //!
 //! Stalls of a busy machine or network fall on any leader's turn. So what most leaders waste is forgiven all.
 
@@ -69,8 +70,16 @@ impl Reputation {
         Self { timing, me, faults, ended, records }
     }
 
-    /// `block` is the review of the block that was notarized, if one was.
-    pub fn turn_ended(&mut self, turn: Round, leader: Site, block: Option<Review>, now_ms: u64) {
+    /// `block` is the review of the block that was notarized, if one was. `wait` is how long the
+    /// leader was allowed to wait for updates.
+    pub fn turn_ended(
+        &mut self,
+        turn: Round,
+        leader: Site,
+        block: Option<Review>,
+        wait: Duration,
+        now_ms: u64,
+    ) {
         if turn <= self.ended.0 {
             return;
         }
@@ -79,18 +88,22 @@ impl Reputation {
         for record in self.records.values_mut().filter(|record| record.debt_ms > 0.0) {
             record.debt_ms = (record.debt_ms - elapsed_ms as f64 / FORGIVENESS).max(0.0);
         }
-        if before != (turn.0, turn.1 - 1) {
+        // Only the end of the view before tells when a view began.
+        if turn.1 == 1 || before != (turn.0, turn.1 - 1) {
             return;
         }
-        let beyond_idling_ms = elapsed_ms.saturating_sub(self.timing.idle.as_millis() as u64);
+        let beyond_waiting_ms = elapsed_ms.saturating_sub(wait.as_millis() as u64);
         let cost_ms = match block.filter(|it| !it.censors).map(|it| it.had_work_since_ms) {
             None => elapsed_ms + self.longest_view_ms() as u64,
             Some(Some(since_ms)) => {
-                now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_idling_ms)
+                now_ms.saturating_sub(since_ms.max(began_ms)).max(beyond_waiting_ms)
             }
-            Some(None) => beyond_idling_ms,
+            Some(None) => beyond_waiting_ms,
         };
         self.charge(leader, cost_ms as f64);
+        let had_work_ms = block.and_then(|it| Some(now_ms.saturating_sub(it.had_work_since_ms?)));
+        let debt_ms = self.records[&leader].debt_ms;
+        tracing::trace!(leader, elapsed_ms, had_work_ms, cost_ms, debt_ms, "a turn is charged");
     }
 
     fn charge(&mut self, leader: Site, cost_ms: f64) {
@@ -147,6 +160,8 @@ impl Reputation {
 mod tests {
     use super::*;
 
+    const PACE: Duration = Duration::from_millis(25);
+
     /// Whom a voter accuses after `turns` in which `turn_of` a leader and a lap gives the length,
     /// whether there was a block, and whether it censored.
     fn accused(turns: u64, turn_of: impl Fn(Site, u64) -> (u64, bool, bool)) -> Vec<Site> {
@@ -157,7 +172,7 @@ mod tests {
             let (length_ms, has_block, censors) = turn_of(leader, view / 7);
             let review = Review { had_work_since_ms: Some(0), censors };
             now_ms += length_ms;
-            reputation.turn_ended((0, view), leader, has_block.then_some(review), now_ms);
+            reputation.turn_ended((0, view), leader, has_block.then_some(review), PACE, now_ms);
         }
         reputation.accusations().into_keys().collect()
     }
@@ -190,11 +205,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "is charged")]
-    fn known_bug_the_time_before_the_first_view_is_charged_to_its_leader() {
+    fn the_time_before_the_first_view_is_charged_to_nobody() {
         let mut reputation = Reputation::new(Timing::new(&Default::default()), 1, 2);
-        reputation.turn_ended((0, 1), 1, Some(Review::default()), 86_400_000);
+        reputation.turn_ended((0, 1), 1, Some(Review::default()), PACE, 86_400_000);
         assert!(reputation.records.is_empty(), "a leader is charged");
+    }
+
+    /// Bug 1777. Only every third view has an update to order.
+    #[test]
+    fn a_light_load_hides_no_slow_leader() {
+        let mut reputation = Reputation::new(Timing::new(&Default::default()), 1, 2);
+        let mut now_ms = 0;
+        for view in 1..=84 {
+            let leader = (view % 7 + 1) as Site;
+            now_ms += if leader > 5 { 140 } else { 75 };
+            let had_work_since_ms = (view % 3 == 0).then_some(now_ms - 60);
+            let review = Review { had_work_since_ms, censors: false };
+            reputation.turn_ended((0, view), leader, Some(review), PACE, now_ms);
+        }
+        assert_eq!(Vec::from_iter(reputation.accusations().into_keys()), [6, 7]);
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub struct View {
 pub struct Timer {
     pub leader: Site,
     pub entered_at: Duration,
+    /// How long the leader may wait for updates.
+    pub wait: Duration,
     /// By when an honest leader has proposed, and by when all votes for its block are here.
     pub proposal_due: Duration,
     pub votes_due: Duration,
