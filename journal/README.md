@@ -9,6 +9,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [one-protocol](one-protocol.md): no mixed releases, and an upgrade in two groups.
 - [cost-of-level-9](cost-of-level-9.md): what that cost against 0.2.0, and a regression that was not one.
 - [early-fences](early-fences.md): blocks are fenced and released while the sites vote on them, and what keeps queries from waiting for ordering.
+- [figures-with-early-fences](figures-with-early-fences.md): updates and answers against 0.2.0 on a quiet machine, and the targets that they miss.
 - [outside-clock](outside-clock.md): how a machine rules out a pause without asking its peers, and the pauses in qemu.
 - [subleases](subleases.md): a mirror's lease of 4 ms, and why only the report of a fence is delayed.
 - [private-proofs](private-proofs.md): proofs that show only what their answer reads, and the salt that hides owners.
