@@ -22,6 +22,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [check-of-the-stable-leader](check-of-the-stable-leader.md): scenes on a stable leader that is not merged yet, and verdicts on the tests that it changes.
 - [check-of-the-chain-and-proofs](check-of-the-chain-and-proofs.md): scenes against the chain, private proofs, look-alikes and ticks, and the four faults that they found.
 - [check-of-fences-and-clocks](check-of-fences-and-clocks.md): early fences, the outside clock and group commit checked together, and whether the changed tests are as strict.
+- [review-of-late-fixes-at-level-9](review-of-late-fixes-at-level-9.md): the last fixes and changed tests, read by a model, and a proof with which a hostile site can exhaust a client's memory.
 - [record-after-early-fences](record-after-early-fences.md): what clients sent and got while sites failed, held against the promises, and a gap in `septet log`.
 - [look-alikes](look-alikes.md): labels that look like NSEC3 hashes, and providers with many hosts.
 - [pacemaker](pacemaker.md): one state machine without I/O for all timeouts, and what a stable leader must still change.
