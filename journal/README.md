@@ -19,6 +19,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [uptime-reports](uptime-reports.md): the log's time under one leader.
 - [rejoin-in-terms](rejoin-in-terms.md): the rejoin, when votes run ahead.
 - [nullify-ahead](nullify-ahead.md): its rules and their model, before it is built.
+- [stable-leader](stable-leader.md): one leader with a deadline for each update, against rotating leaders. It works, and is not merged yet.
 - [check-of-the-stable-leader](check-of-the-stable-leader.md): scenes on a stable leader that is not merged yet, and verdicts on the tests that it changes.
 - [check-of-the-chain-and-proofs](check-of-the-chain-and-proofs.md): scenes against the chain, private proofs, look-alikes and ticks, and the four faults that they found.
 - [check-of-fences-and-clocks](check-of-fences-and-clocks.md): early fences, the outside clock and group commit checked together, and whether the changed tests are as strict.
