@@ -161,6 +161,22 @@ tests:
             exp_annotations:
               summary: "The brake has refused a key's deletions: run septet status, and see docs/registry.md."
 
+  - name: so does a mass change
+    interval: 1m
+    input_series:
+      - { series: 'septet_mass_changing_keys{job="septet",instance="a"}', values: 0x9 1x9 }
+      - { series: 'septet_mass_changing_keys{job="septet",instance="b"}', values: 0x9 1x9 }
+      - { series: 'septet_mass_changing_keys{job="septet",instance="d"}', values: 9x9 0x9 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SeptetMassChange
+      - eval_time: 11m
+        alertname: SeptetMassChange
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "A key has made or tried a mass change: run septet status, and see docs/registry.md."
+
   - name: one site can neither raise an alarm about the zone nor silence it
     interval: 1m
     input_series:
@@ -372,3 +388,49 @@ tests:
           - exp_labels: { severity: warning, instance: m }
             exp_annotations:
               summary: "m drops or truncates replies, and its log names an address: exempt it if it is a real resolver. See docs/serving.md."
+
+  - name: back ends that follow a primary, of which only the first is well
+    interval: 1m
+    input_series:
+      - { series: 'up{job="septet-follow",instance="well"}', values: 1x20 }
+      - { series: 'septet_follow_lag_seconds{instance="well"}', values: 1x9 70 1x9 }
+      - { series: 'septet_follow_stopped{instance="well"}', values: 0x20 }
+      - { series: 'septet_follow_skipped_names{instance="well"}', values: 0x8 1x3 0x8 }
+      - { series: 'up{job="septet-follow",instance="dead"}', values: 0x20 }
+      - { series: 'septet_follow_lag_seconds{instance="stopped"}', values: 0+60x20 }
+      - { series: 'septet_follow_stopped{instance="stopped"}', values: 1x20 }
+      - { series: 'septet_follow_lag_seconds{instance="late"}', values: 0+60x20 }
+      - { series: 'septet_follow_stopped{instance="late"}', values: 0x20 }
+      - { series: 'septet_follow_cluster_failing{instance="late"}', values: 1x20 }
+      - { series: 'septet_follow_skipped_names{instance="late"}', values: 3x20 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SeptetFollowDown
+        exp_alerts:
+          - exp_labels: { severity: critical, job: septet-follow, instance: dead }
+            exp_annotations:
+              summary: "dead does not run, so the zone does not follow its primary: read its log."
+      - eval_time: 10m
+        alertname: SeptetFollowStopped
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: stopped }
+            exp_annotations:
+              summary: "stopped holds changes back for --max-change or --check: read its log, and see docs/follow.md."
+      - eval_time: 10m
+        alertname: SeptetFollowLagging
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: late }
+            exp_annotations:
+              summary: "late is 10m 0s behind its primary: read its log, and run septet status."
+      - eval_time: 10m
+        alertname: SeptetFollowCannotReadCluster
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: late }
+            exp_annotations:
+              summary: "No site tells late the cluster's changes: check export_to, and run septet status."
+      - eval_time: 11m
+        alertname: SeptetFollowSkipsNames
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: late }
+            exp_annotations:
+              summary: "3 names differ from the primary's: see the file skipped in the state folder of late."

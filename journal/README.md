@@ -3,6 +3,32 @@
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and what we
 got wrong. Each was written when the decision was made, and its figures are of the code as it was then. All reviews and attempts to break a fix were made by language models.
 
+## Start here
+
+Read [the design](../docs/DESIGN.md) first, and then these decisions in this order. They explain most of today's code.
+
+| | Decision | The question that it settles |
+|--:|---|---|
+| 1 | [The signature scheme](signature-scheme.md) | How do three of seven sites sign a large zone without anyone holding the key? |
+| 2 | [The ordering engine](ordering-engine.md) | Why do the sites agree on updates by Simplex? |
+| 3 | [The zone's structure](zone-structure.md) | How is the zone held, so that one signed hash proves every record? |
+| 4 | [The store](store.md) | Why a journal and an image, and no database? |
+| 5 | [Leases](leases.md), and [why they are short](short-leases.md) | How does a site know that its answer is current, without a message for each query? |
+| 6 | [The guard's modes](guard-modes.md) | How does a resolver get a fresh answer while it trusts no single site? |
+| 7 | [The handover](handover.md) | How is a replica replaced every ten minutes without a gap in service? |
+| 8 | [The warden's state machine](warden-machine.md) | How did seven wardens erase the zone, and what prevents that now? |
+| 9 | [Keys that end with a period](period-keys.md) | What could a thief add up from break-ins at different times? |
+| 10 | [The witness](witness.md) | How does a site find out that its disk was restored? |
+| 11 | [The rescue](rescue.md) | What can three survivors still do? |
+| 12 | [The stable leader](stable-leader.md) | Why does one site, the chair, lead for as long as it meets its deadlines? Older files describe rotating leaders. |
+| 13 | [Early fences](early-fences.md) | How do leases stay off the path of an update between far sites? |
+| 14 | [Following a primary](follow.md) | How does a registry use Septet and keep its own primary server? |
+| 15 | [The simulator](simulation.md) | How is a whole cluster tested under faults, and what did that find? |
+
+The rest of this page lists [all decisions by subject](#all-decisions), the [failures that were never diagnosed](#failures-that-were-never-diagnosed), and [the bugs](#bugs).
+
+## All decisions
+
 **Since release 0.2.0**
 
 - [one-live-level](one-live-level.md): old rules in one folder, and a cluster that raises its own level.
@@ -19,8 +45,41 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [uptime-reports](uptime-reports.md): the log's time under one leader.
 - [rejoin-in-terms](rejoin-in-terms.md): the rejoin, when votes run ahead.
 - [nullify-ahead](nullify-ahead.md): its rules and their model, before it is built.
-- [stable-leader](stable-leader.md): one leader with a deadline for each update, against rotating leaders. It works, and is not merged yet.
-- [check-of-the-stable-leader](check-of-the-stable-leader.md): scenes on a stable leader that is not merged yet, and verdicts on the tests that it changes.
+- [where-the-time-goes](where-the-time-goes.md): the whole job on seven machines, phase by phase, against the limit that distance sets.
+- [stable-leader](stable-leader.md): one leader with a deadline for each update, against rotating leaders.
+- [chair-keeps-its-seat](chair-keeps-its-seat.md): lost proposals are sent again, and the best chair returns by itself. What came of each test that the stable leader had weakened.
+- [loss-and-restarts-at-the-seats](loss-and-restarts-at-the-seats.md): heartbeats say who cannot vote yet and which links stall. One limit for a block's numbers, and seeds whose attackers lead.
+- [attacks-at-an-epochs-end](attacks-at-an-epochs-end.md): failed leaders led twice, and held an update for 3.4 s. What the worst plans exploited, and why no deadline got shorter.
+- [chair-under-load](chair-under-load.md): why the chair collapsed at the peak, and small blocks and longer deadlines behind a backlog.
+- [deadlines-in-full](deadlines-in-full.md): the thresholds and factors behind the deadlines and the size of a block.
+- [a-bystander-trusts-itself](a-bystander-trusts-itself.md): 24 ms off the median, and where the rest goes.
+- [tail-of-recoveries](tail-of-recoveries.md): far candidates held up updates for two seconds, and what an epoch's end still costs.
+- [lost-packets-and-leases](lost-packets-and-leases.md): fewer early fences and longer leases while links lose packets.
+- [real-process-tests-under-the-chair](real-process-tests-under-the-chair.md): starved cores, and hostile sites that no longer led.
+- [own-links](own-links.md): links without commonware's network, the pace of blocks, and why only fewer blocks save much CPU.
+- [urgent-threads](urgent-threads.md): a short time slice in place of nice values.
+- [yields](yields.md): locks and idle workers that cost their threads their share of the cores.
+- [peak-with-faults](peak-with-faults.md): why two faults at the peak stopped updates beside a slow site, and how that site now stays close behind.
+- [slow-site](slow-site.md): what a site spends while it is behind, and what was taken off.
+- [flat-batches](flat-batches.md): an update's way from its socket to its acknowledgment.
+- [bug-392-many-registrars](bug-392-many-registrars.md): an overload from thousands of registrars.
+- [cost-of-an-update](cost-of-an-update.md): the roofline, and what each change gained in execution, the tries, signing and the disk.
+- [parallel-execution](parallel-execution.md): planning a block's updates on several threads, and how that was checked.
+- [streaming-import](streaming-import.md): an import that parses on all cores and sorts in scratch files.
+- [first-signing-in-segments](first-signing-in-segments.md): unsigned segments, and a first signing without special cases in the store.
+- [founding-on-a-full-machine](founding-on-a-full-machine.md): the limit on memory, sites that fall behind, and profiles of a founding and a start.
+- [signing-a-range](signing-a-range.md): a congestion window of batches for the first signing, urgent renewals and rollovers.
+- [streaming](streaming.md): cold recoveries, exports and mirrors that do not hold the zone.
+- [follow](follow.md): following a hidden primary, with two copies on disk and no record of updates under way.
+- [figures-of-0-3-0](figures-of-0-3-0.md): every run behind the published figures, and each target as met, missed or not measured.
+- [figures-with-the-stable-leader](figures-with-the-stable-leader.md): updates against 0.2.0 on one machine, and the targets that they miss.
+- [check-of-links-and-the-chair](check-of-links-and-the-chair.md): two gaps closed, the worst attacks on the map, and which changed tests are weaker.
+- [all-at-once](all-at-once.md): one recorded scene from 0.2.0 through every feature, the bugs that it found in `follow`, and five new fuzz targets.
+- [check-of-0-3-0](check-of-0-3-0.md): the check of the release, in which safety held, most scenarios were late on busy cores, and a few on free ones.
+- [record-with-the-stable-leader](record-with-the-stable-leader.md): 15 recorded runs under faults, with no lost update and no stale answer.
+- [check-of-streaming-and-follow](check-of-streaming-and-follow.md): the import, cold recoveries, `follow`, `undo` and large blocks under faults, and three faults that were found.
+- [show-and-undo](show-and-undo.md): a proof of one name, and taking one registrar's changes back.
+- [check-of-the-stable-leader](check-of-the-stable-leader.md): scenes on the first stable leader, and verdicts on the tests that it changes.
 - [check-of-the-chain-and-proofs](check-of-the-chain-and-proofs.md): scenes against the chain, private proofs, look-alikes and ticks, and the four faults that they found.
 - [check-of-fences-and-clocks](check-of-fences-and-clocks.md): early fences, the outside clock and group commit checked together, and whether the changed tests are as strict.
 - [review-of-late-fixes-at-level-9](review-of-late-fixes-at-level-9.md): the last fixes and changed tests, read by a model, and a proof with which a hostile site can exhaust a client's memory.
@@ -37,6 +96,7 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [bug-1777-slow-leader-keeps-its-turns](bug-1777-slow-leader-keeps-its-turns.md): under a light load, slow leaders were charged too little and forgiven too much.
 - [promise-check-level-9](promise-check-level-9.md): the promises, checked on recorded runs at level 9.
 - [check-of-the-upgrade](check-of-the-upgrade.md): an attempt to break the upgrade and the witnesses on real programs.
+- [attacks-before-0.3.0](attacks-before-0.3.0.md): the relay, late sites, mass changes and backups under attack, and a revoked key that came back.
 - [review-of-changed-tests-0.3.0](review-of-changed-tests-0.3.0.md): the check of the tests that were changed or removed.
 - [void-by-the-logs-date](void-by-the-logs-date.md): when `submit` may call an order void.
 - [proof-of-the-parents-ds](proof-of-the-parents-ds.md): which replies `retire-key` believes.
@@ -104,6 +164,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 **The zone**
 
 - [holds-and-the-brake](holds-and-the-brake.md): where a held name lies, which glue stays, a sliding window, and orders for 100,000 names.
+- [mass-changes](mass-changes.md): what counts as a redirection, why the default only raises an alert, and why updates are not ordered near the limit.
+- [registrars-in-a-backup](registrars-in-a-backup.md): a third file, its proof, and roles in the genesis.
 - [block-cost](block-cost.md): fewer flushes, packets and wake-ups for each block.
 - [client-threads](client-threads.md): one napping thread for all connections, and a table for each registrar's key.
 - [memory-for-updates](memory-for-updates.md): outcomes over ten minutes at 10,000 a second, and their default quota.
@@ -181,6 +243,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [build-time](build-time.md): where the time of a build and of `./test` went.
 - [rough-seeds](rough-seeds.md): simulated runs with loss, long delays, orders and floods.
 - [narrowed-promises](narrowed-promises.md): which promises the documents had narrowed, and which of those are restored.
+- [attacks-and-tests](attacks-and-tests.md): each single attack that was tried, with its defence and its test.
+- [finer-limits](finer-limits.md): the exact conditions of the limits that the manual states briefly.
 - [promise-check-earlier](promise-check-earlier.md): an early check of the promises.
 - [pipelined-scripts](pipelined-scripts.md): sending a long script many updates at a time, and why that takes an option.
 - [sync](sync.md): making the cluster match a zone file, with bugs 445, 475 and 476.
@@ -188,6 +252,8 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [zonemd](zonemd.md): why an export's digest is not signed.
 - [lasting-counters](lasting-counters.md): RSSAC002, and totals that outlast a recovery.
 - [models](models.md): searching every state of the warden and of the key, and the faults that it found.
+- [models-in-full](models-in-full.md): the budgets of the models, the sizes that were searched, and what each leaves out.
+- [the-check-in-full](the-check-in-full.md): each check of `septet-check`, with its exceptions.
 - [review-keys](review-keys.md) and [review-freshness](review-freshness.md): each Rule, where it is kept, and its test.
 - [review-changes](review-changes.md): the later changes, and each test that changed with them.
 - [review-of-speed-work](review-of-speed-work.md): nonces in lanes, the backlog and parallel scripts, and two faults that passed the check of a nonce point.
@@ -205,9 +271,16 @@ got wrong. Each was written when the decision was made, and its figures are of t
 - [promise-check-0f9596c](promise-check-0f9596c.md): the whole check before that one.
 - [promise-check-runs](promise-check-runs.md): its earlier series, run by run.
 
+## Failures that were never diagnosed
+
+None of these has a test.
+
+- [Bug 59](bug-59-undiagnosed.md): updates once took 6 s at 10,000 a second between continents. A sound replica on a shared host [once stood still](the-peak.md#ordinary-faults) for 1.7 s. Two proofs were 0.1 s late during a transfer of 6 GB, and two flooded sites once lost a query over TCP.
+- [Bug 775](bug-775-failures-of-the-last-check.md) and [bug 783](bug-783-two-more-undiagnosed-failures.md), on busy cores: updates were late after an outage, and once stalled for 16 s beside two hostile sites. A cluster of ten sites once never healed. Mirrors refused a few queries at replacements, and a replica kept twice its peers' memory after an overload.
+
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, its tests and its cost. The [open bugs](../README.md#known-issues) and the [limits](../docs/limits.md) have a page each.
+One file for each: how it showed, its cause, the fix, its tests and its cost. The [open bugs](../docs/known-issues.md) and the [limits](../docs/limits.md) have a page each.
 [all-bugs](all-bugs.md) says what became of each between releases 0.1.0 and 0.2.0. Bugs with one cause can share a file.
 
 - [Bug 1](bug-01-mapped-source.md): one forged datagram had a guard sign any update.
@@ -370,7 +443,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 178](bug-178-survivor-beside-its-successor.md): a survivor went on answering beside the cluster that had replaced it.
 - [Bug 179](bug-179-survivor-denies-saved-updates.md): a survivor denied saved updates that it knew of.
 - [Bug 180](bug-180-old-disk-is-up-first.md): an old disk that was up first after a power cut gave stale answers.
-- [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late (open for blocks that take over 6 s).
+- [Bug 181](bug-181-late-refusals.md): full sites stopped the log again if blocks were a little late.
 - [Bug 182](bug-182-lost-seal-keeps-a-site-from-voting.md): a seal of a lost history kept a restored site from voting.
 - [Bug 183](bug-183-memory-of-many-siblings.md): a pledge still took memory by the square, for many blocks of one height.
 - [Bug 185](bug-185-backdated-updates-at-a-guard.md): one registrar could hold up the others at a guard.
@@ -414,7 +487,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 263](bug-263-join-after-a-read-error.md): after a read error, `site join` took a site that had run for a new one.
 - [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdrew its pledge for a moment.
 - [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gave up before the sites answered.
-- [Bug 272](bug-272-update-open-at-a-handover.md): an update that is open at its only site's handover gets SERVFAIL (partly open).
+- [Bug 272](bug-272-update-open-at-a-handover.md): an update that is open at its only site's handover gets SERVFAIL (fixed for `nsupdate`).
 - [Bug 280](bug-280-dropped-testimony-hides-later-estates.md): a testimony that was given up hid a later estate from its survivor.
 - [Bug 290](bug-290-rebooted-site-refutes-a-stall-again.md): a site that was rebooted in a stall could still help two liars to refute it.
 - [Bug 291](bug-291-lock-shuts-out-a-group.md): in a state folder that a group shares, only the first user could save a seal.
@@ -695,7 +768,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1171](bug-1171-pending-machine-withdraws.md): a new machine that had not taken over passed as a survivor.
 - [Bug 1161](bug-1161-name-registered-during-a-sync.md): `sync` took away a name that was registered during its run.
 - [Bug 1142](bug-1142-mirror-refuses-at-a-tick.md): a mirror with secondaries refused queries at each tick of the serial.
-- [Bug 1100](bug-1100-saved-and-never-sealed.md): beside two faults and a cut link, updates are saved and never sealed (open).
+- [Bug 1100, in part](bug-1100-saved-and-never-sealed.md): beside two faults and a cut link, updates were saved and never sealed. A third site now relays the link.
 - [Bug 1070](bug-1070-restart-forgets-the-successor.md): old sites forgot a successor's seal when they restarted.
 - [Bug 1129](bug-1129-dark-without-witnesses.md): all sites run and refuse after a reboot without most witnesses.
 - [Bug 1090](bug-1090-expired-in-the-first-seconds.md): signatures that had just expired were sent.

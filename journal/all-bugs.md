@@ -1,6 +1,6 @@
 # Every bug from release 0.1.0 to 0.2.0
 
-These are the bugs and limits that were open in 0.1.0, and all that were found since. Each verdict is from the bug's file, the [known issues](../README.md#known-issues) and [the limits](../docs/limits.md).
+These are the bugs and limits that were open in 0.1.0, and all that were found since. Each verdict is from the bug's file, the [known issues](../docs/known-issues.md) and [the limits](../docs/limits.md).
 
 | Verdict | Bugs | Meaning |
 |---|--:|---|
@@ -257,7 +257,7 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [116](bug-116-dark-without-finalizations.md) | Sites refuse if no block becomes final | The limit on small blocks is gone. That on a pledge's bytes was not reached |
 | [151](bug-151-early-roster.md) | An early roster darkens a guard | Not reached if that roster replaces a survivor |
 | [236](bug-236-thief-in-a-candidate-feigns-a-fork.md) | A thief in a candidate feigns a fork | As 111 |
-| [272](bug-272-update-open-at-a-handover.md) | An update that is open at a handover gets SERVFAIL | Fixed over UDP. For TCP a longer wait failed, since the old replica stayed beyond its promised time |
+| [272](bug-272-update-open-at-a-handover.md) | An update that is open at a handover gets SERVFAIL | Fixed, except under TLS or beside other open updates of its connection: the successor replies |
 | [366](bug-366-second-founding.md) | A second founding loses the first one's updates | The silent cases are fixed. No fix if no copy is left, or `--first` is false |
 | [371](bug-647-old-sites-serve-until-told.md) | Old sites deny saved names after a rescue | Fixed for those that were down. No fix for three that keep running, cut off |
 | [373](bug-373-no-witness-by-default.md) | Three restored sites lose saved updates | As 23 |
@@ -336,7 +336,7 @@ Seven numbers name a bug a second time, and are not counted: 751 is 620, 752 is 
 | [54](bug-54-two-faults-far-apart.md) | Late updates beside two hostile sites, far apart | |
 | [57](bug-57-costly-blocks.md) | Costly blocks make updates late, and a guard waits for seals | |
 | [58](bug-58-refusals-beside-two-hostile-sites.md) | Refusals when a link stalls beside two hostile sites | |
-| [59](bug-59-undiagnosed.md) | Four undiagnosed failures, and a leak | The leak was traced, and not fixed |
+| [59](bug-59-undiagnosed.md) | Four undiagnosed failures, and a leak | The leak went with commonware's network |
 | [70](bug-70-dark-under-overload.md) | Refusals and stalls with far too few cores | |
 | [71](bug-71-dark-after-a-restored-quorum.md) | Sound sites refuse beside a restored quorum | The fix of 511 has widened it on purpose |
 | [91](bug-91-pledge-of-a-replaced-machine.md) | A machine that is being replaced is no survivor | |
@@ -408,6 +408,7 @@ These entries of [the limits](../docs/limits.md#scope) are not counted above. Th
 | 1426, and `sync` with an export or a dump that lags | Fixed: [`sync` goes by counts](sync-by-counts.md) |
 | 664, 777, and an older order whose value has come back | Fixed: [every order is bound to a count](orders-bound-to-counts.md) |
 | 860, 1541 | Fixed: [the same bytes always get the same outcome](same-bytes-same-outcome.md) |
+| [1100](bug-1100-saved-and-never-sealed.md) | Fixed beside two sites that are down: a third site relays the link. The first seconds remain, and so do two sites that are heard and do not sign |
 | 402, 784, and a restore beside empty witnesses | Fixed: [no cluster goes on from old disks](no-going-on-from-old-disks.md) |
 | 96, 111, 236, 420, 767, 769 | Limits. Their code is unchanged, but no runbook leads to a rollback in place any more |
 | [671](bug-671-secret-in-an-error.md), [1422](bug-1422-hidden-address-becomes-glue.md) | Fixed |

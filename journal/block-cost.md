@@ -102,3 +102,15 @@ A tenth of it is the kernel clearing pages, probably for the short-lived threads
 A block is still several times its floor, and no part of it is large. Half of a replica's CPU at 300 updates a second is the thread for votes and links.
 The seal takes about a fifth by estimate, with two of the five packets, a batch of its own and two of the five flushes. Sealing several versions at once is the largest saving left,
 and would make proofs wait. Neither the 20 ms nor the 165 ms was shown on real processes.
+
+## Details that the manual leaves out
+
+| | Cost |
+|---|--:|
+| An update | 35 |
+| Each name that it may change, with those between it and the apex | 86 |
+| Each name whose DS it changes, or that it holds, releases or transfers | 28 more |
+| Each prerequisite or change | 3 |
+| Every 16 bytes, and every four labels | 1 |
+
+An update costs at least 1 for every two bytes, or 2 for each byte if it has 1,024 or more. Its cost beyond 2,000 counts four times. Your updates also wait once they touch over 1 MB a second of large delegations.

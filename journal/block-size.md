@@ -92,7 +92,7 @@ The prices assume one Ed25519 key. With P-256, or two keys in a rollover, a bloc
 
 ## On a quiet machine
 
-[docs/performance.md](../docs/performance.md#updates) has the runs that ended. Six runs of a whole minute at 10,000 updates a second on the map did not: their time limits,
+[earlier-figures.md](earlier-figures.md#updates-1) has the runs that ended. Six runs of a whole minute at 10,000 updates a second on the map did not: their time limits,
 130 s on a million names and 230 s on 200,000, were too short for the final audit, so they gave no latencies. In the three on 200,000 names, at `4daf2342` on 32 cores without IFMA,
 591,594, 592,494 and 575,221 of 600,000 updates had been saved when the load ended. So the first two were 0.8 s behind, and the third, whose host was busy, 2.5 s.
 No answer was wrong or stale until then.

@@ -1,6 +1,6 @@
 # Bug 120: the survivors refuse all queries for 2 s when an outage begins
 
-**Open.** It came with [the fix of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md), and breaks B16 of [the list of promises](../docs/promise-list.md). No answer is wrong.
+**Open.** It came with [the fix of bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md), and breaks B16 of [the list of promises](../crates/check/promise-list.md). No answer is wrong.
 
 **How it showed.** In the scenarios `still` and `split` of [the promise check](promise-check.md), three sites failed at once, and the others refused every query from 0.15 s to 2.1 s later.
 The simulator gives the same, or up to 2.4 s after a partition (`known_bug_120_the_survivors_refuse_no_query_when_an_outage_begins`).
@@ -57,7 +57,7 @@ Knot Resolver was late for 2 to 38 there, against 3 to 15. The table in the manu
 
 ## Taken back, and brought back
 
-The early questions were once reverted, because the simulator's test `known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time` failed with them.
+The early questions were once reverted, because the simulator's test `with_one_percent_loss_a_light_load_is_saved_in_time` failed with them.
 The cause was harmless. The test expected a late update in one of ten seeds, and under the shifted schedules none had one.
 It still holds those ten to all its limits, and now goes on through further seeds until one is late.
 
@@ -80,3 +80,23 @@ and asked each survivor for 25 referrals a second. These are the times to a surv
 | `deploy/world.csv` | 4 | 3.33 to 3.67 |
 
 A shorter wait would let a shorter stall give a stale answer, so the text was corrected instead. It now says 2 s and 12 delays where that is over 3 s, which leaves 0.3 s on the map.
+
+## Lookups that fail, case by case
+
+Until the lost sites count as absent, the others hold each query for as long as any may wait, and then refuse it. That begins at once, or when their leases end if they have [an outside clock](../docs/site.md#paused-machines) or `never_paused`.
+It ends 2.1 to 2.3 s after the fault with 25 ms between the sites, and 3.3 to 3.7 s after it on `deploy/world.csv`. With `never_paused`, this is the share of lookups in the first 5 s that get SERVFAIL, or no reply within 5 s:
+
+| Between sites | The lost sites | Sites left | BIND 9.18 | PowerDNS Recursor 4.8 | Unbound 1.17 | Knot Resolver 5.6 |
+|---|---|--:|--:|--:|--:|--:|
+| 25 ms | Silent | 4 | 0 | 0 | 24 to 26% | 0.4 to 19% |
+| 25 ms | Silent | 3 | 0 | 0 to 34% | 26 to 37% | 11 to 29% |
+| 25 ms | Ports closed | 4 | 0 to 0.4% | 0 | 18 to 28% | 0 to 0.4% |
+| 25 ms | Ports closed | 3 | 8 to 9% | 9 to 10% | 24 to 31% | 0 to 0.4% |
+| `deploy/world.csv` | Silent | 4 | 0 | 0 to 22% | 47 to 54% | 8 to 53% |
+| `deploy/world.csv` | Silent | 3 | 0 to 0.4% | 0 to 38% | 49 to 57% | 4 to 32% |
+| `deploy/world.csv` | Ports closed | 4 | 0 | 0 | 42 to 45% | 0 |
+| `deploy/world.csv` | Ports closed | 3 | 0 | 0 | 38 to 52% | 0 to 0.8% |
+
+All of Unbound's got no reply, because it drops one that took over 1.9 s. With `discard-timeout: 0` it failed about 1% at 25 ms with closed ports.
+The figures are from [`outage-lookups`](../crates/lab/examples/outage-lookups.rs), with a release build on four cores of a busy machine.
+Each is the range of three runs of 250 uncached lookups.

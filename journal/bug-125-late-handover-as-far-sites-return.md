@@ -3,7 +3,7 @@
 **It no longer shows in the simulator. Real processes that lack cores are still late.** It costs time, and never a right answer.
 
 **How it showed.** In `world` of [the promise check](promise-check.md), at 55a8385 with seed 9440043, sites 3 and 4 were cut off for 20 s on the map of `deploy/world.csv`. Site 7's resharing began 0.4 s before the cut ended, and its new epoch 1.7 s after.
-About 250 updates that were sent in the second before that epoch were saved together, after up to 2.8 s. The five other sites were in reach throughout, no packet was lost, and the cores were 60% busy. It breaks B12 and B13 of [the list of promises](../docs/promise-list.md).
+About 250 updates that were sent in the second before that epoch were saved together, after up to 2.8 s. The five other sites were in reach throughout, no packet was lost, and the cores were 60% busy. It breaks B12 and B13 of [the list of promises](../crates/check/promise-list.md).
 
 **Cause.** It was not established. The new epoch needed about 2 s for its first saved version. The two returning sites were heard again from 0.3 s after the cut, but were behind for 2 s more, so they may have been waited for as signers.
 

@@ -3,7 +3,7 @@
 **Fixed.** It cost time, and never a right answer. Resolvers asked another site.
 
 **How it showed.** Three times in [the promise check](promise-check.md), five sites' clocks were 20 hours behind, and one of the other two handed over. It refused all queries for 0.3 and 0.5 s in the two runs of `clocks` (9440019, 9440054),
-and for 0.8 s in `septet-check --disasters` (9440110). It broke D37 and D44 of [the list of promises](../docs/promise-list.md). All three were on busy cores.
+and for 0.8 s in `septet-check --disasters` (9440110). It broke D37 and D44 of [the list of promises](../crates/check/promise-list.md). All three were on busy cores.
 
 **Cause.** A replica uses its lease only while it knows its roster to be recent. With a wrong clock it learns that from a seal over a nonce of its own.
 But it sent that nonce only after its predecessor had ended and a block had confirmed its start, and then had to wait for the next seal. It took the queries all that time.

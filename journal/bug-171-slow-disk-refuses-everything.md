@@ -1,6 +1,6 @@
 # Bug 171: a site whose disk is slower than the others' refuses every query
 
-**Fixed.** No answer was wrong, and the other sites served. It broke D7 of [the list of promises](../docs/promise-list.md), where a slow disk is no fault.
+**Fixed.** No answer was wrong, and the other sites served. It broke D7 of [the list of promises](../crates/check/promise-list.md), where a slow disk is no fault.
 
 **How it showed.** At the end of `power-cuts.py` in [the promise check](promise-check.md), at 8d60625 with seed 9440237, site 3 did not show 2,326 saved updates in ten tries over 10 s.
 Sites 1 and 2 had shown them all, and the script ended before it asked the rest. The log of site 3 shows that it began epochs up to 0.8 s after the others, and had no lease for most of that time. The script gives sites slow disks at random, and does not record which.

@@ -1,6 +1,6 @@
 # Bug 172: if all disks filled up during a site's handover, it could refuse for the whole outage
 
-It took more than two faults, and no answer was wrong. It broke D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
+It took more than two faults, and no answer was wrong. It broke D9 and D41 of [the list of promises](../crates/check/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --disasters --guard --seed 9440213` at 8d60625, all seven disks were full for 8 s, just after every site had begun a recovery.
 From 2.4 s into that until its end, site 1 refused all 408 queries about delegations. The other six and the guard served a third of those, and refused the rest, as they may with what is in doubt.

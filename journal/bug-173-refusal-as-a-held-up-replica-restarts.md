@@ -1,6 +1,6 @@
 # Bug 173: in an outage, a site refused a query as its old replica was restarted
 
-**Fixed** by [taking turns](#taking-turns), apart from [bug 781](bug-781-restart-of-a-needed-replica.md). It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
+**Fixed** by [taking turns](#taking-turns), apart from [bug 781](bug-781-restart-of-a-needed-replica.md). It takes more than two faults, and no answer is wrong. It breaks D9 and D41 of [the list of promises](../crates/check/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --disasters --guard --seed 9440312` at e660ed6, writes failed at all seven sites, just after six had begun a recovery. Twenty seconds later five wardens restarted their old replicas within about a second, since the recoveries were held up.
 Site 5 refused a query 0.26 s after its own restart, with "this site cannot tell whether its data is current". The other six and the guard answered it. That was the only violation in the run, among 31,262 queries in outages.
@@ -55,7 +55,7 @@ A zone that loads for longer than the lags add up to can still lose its pledges 
 The lags were a guess at how long a restart takes, and assumed that all timers began together. They stood in four places. What was left of this bug, of [166](bug-166-paused-survivors.md) and of [1015](bug-1015-stalls-on-small-disks.md) were the cases in which either was false.
 
 **Fix.** Every restart or suspension for a held-up recovery now passes through `machine/departure.rs`. The scout says whether the cluster has room, and the lag only breaks ties.
-Looking first is not enough, since two wardens can look at the same moment. So a replica stops signing claims of size 3 s before it goes, and other scouts count it as gone. [The manual](../docs/recovery.md#taking-turns) has the rule.
+Looking first is not enough, since two wardens can look at the same moment. So a replica stops signing claims of size 3 s before it goes, and other scouts count it as gone. [The manual](../docs/recovery.md#when-it-does-not-go-through) has the rule.
 
 | Who | Can now |
 |---|---|

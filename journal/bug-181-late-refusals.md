@@ -16,3 +16,5 @@ With each block of updates 250 ms under way, no version was made in the 10 s tha
 By reading, counting later refusals would also count sites that only lack time, which was bug 143. A vote that says why it gives a view up would tell them apart, but is a change of the protocol.
 
 **An attempt to break it,** by another model and by reading only, found nothing. A hostile site could already give a view up early, so the longer time gives it nothing new. A refusal still counts only in a view that has failed.
+
+**The end.** With [a stable leader](stable-leader.md) every site has a seat, so the full sites lead too, and their empty blocks keep the log going. The test is now `nor_do_those_three_stop_the_log_if_blocks_with_updates_take_eight_seconds`.

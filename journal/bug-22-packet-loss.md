@@ -42,11 +42,11 @@ When a connection carries less than the load needs, updates are late for as long
 connections for each link, and neither was tried. BBR does not slow down for such losses, so [deploy.md](../docs/deploy.md) advises it.
 
 A light load can be late too, when every honest vote is needed: each lost packet can then cost a view. With 1% loss beside two sites that `withhold`, the slowest update took 2.2 to 2.5 s at 100 ms one way,
-and 1.6 to 2.1 s at 80 ms. `known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites` shows it, and so do some [rough seeds](rough-seeds.md). Longer timeouts would give hostile leaders the same time.
+and 1.6 to 2.1 s at 80 ms. `updates_are_on_time_with_one_percent_loss_beside_two_hostile_sites` shows it, and so do some [rough seeds](rough-seeds.md). Longer timeouts would give hostile leaders the same time.
 
 **The first reproducer is not cured.** Its test passed only by the luck of its seed, and failed when the format's number moved the schedule. The slowest updates of seeds 1 to 6 take 1.9, 2.2, 1.7, 2.1, 1.7 and 2.2 s at 53f28cc,
 and 2.3, 1.8, 2.1, 2.6, 2.1 and 1.9 s at 5326ad1. A site that gets a block late times out and casts no vote to finalize it. With three such sites the view is not finalized, and in seed 1 sites timed out in four views in a row.
-No further cure was tried. The test is now `known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time`, which still requires that no answer is marked and every update is saved.
+No further cure was tried. The test is now `with_one_percent_loss_a_light_load_is_saved_in_time`, which still requires that no answer is marked and every update is saved.
 
 ## The cost
 

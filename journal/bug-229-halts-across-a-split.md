@@ -3,7 +3,7 @@
 **Fixed, by undoing the fix of [bug 176](bug-176-denials-without-soa.md), which had caused it.** It took four faults: one hostile site, and a split of the other six into three and three while an update was under way.
 
 **How it showed.** It was found by reading, and then played in the simulator. Sites 1 to 3 halted at one version, and sites 4 to 6 at the next. Site 7 pledged to each side that it had halted with it.
-Site 4 showed serial 11, and site 2 then showed 10. The answers were marked, and the denials that bore those serials were true. But three sites gave each serial, so it broke B8 of [the list of promises](../docs/promise-list.md).
+Site 4 showed serial 11, and site 2 then showed 10. The answers were marked, and the denials that bore those serials were true. But three sites gave each serial, so it broke B8 of [the list of promises](../crates/check/promise-list.md).
 
 **Cause.** Each side heard just what four honest survivors would, and four survivors showed the serial at which they had halted.
 

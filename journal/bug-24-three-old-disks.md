@@ -19,7 +19,7 @@ and in earlier ones not at all. The log then moves, and admits the three success
 **Tests.** `three_sites_with_old_or_empty_data_rejoin_four_sound_ones` on real processes. On the binaries from before the fix it was stopped after 200 s, and without the last point above all three replicas ended as unfit and it failed.
 `three_sites_with_snapshots_from_before_three_recoveries_of_others_rejoin_too` shows how old a snapshot may be.
 `it_rejoins_only_when_all_sites_are_heard_and_2f_stand_in_one_view` failed while three sites were enough, and `a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before` with its rule taken out.
-[A model](../docs/models.md#the-rejoin) checks the argument. In `three-old-disks` every update gets its outcome.
+[A model](models-in-full.md#the-rejoin) checks the argument. In `three-old-disks` every update gets its outcome.
 
 **Cost.** Updates stop for a few seconds, or for about 10 s if folders are empty. Four old disks still need a rescue. A new request and reply at the transfer port, and a folder `lost-votes`. If an epoch was just ending, the rejoin waits for the warden's next try. An unsealed last block was [bug 352](bug-352-no-rejoin-in-an-unsealed-handover.md).
 While a site is down, those that have lost votes do not count towards the pledges of an outage.

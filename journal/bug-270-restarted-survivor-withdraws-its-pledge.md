@@ -1,6 +1,6 @@
 # Bug 270: a site that was restarted in an outage withdrew its pledge for a moment
 
-It took more than two faults, and no answer was wrong. It broke D9 of [the list of promises](../docs/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
+It took more than two faults, and no answer was wrong. It broke D9 of [the list of promises](../crates/check/promise-list.md), and Rule 4 of [the promise check](promise-check.md).
 
 **How it showed.** In `septet-check run --updates 300 --guard --seed 9440422` at 0f9596c, four replicas were paused, and site 2, one of the three survivors, was restarted.
 The three served again half a second later. But 5.1 s after its start site 2 stopped pledging for 0.4 s, with no fault beginning or ending, and the survivors refused four queries for settled names.

@@ -1,6 +1,6 @@
 # Bug 271: between continents, a guard gave up before the sites answered
 
-**Fixed.** No answer was wrong. It broke D31 and D37 of [the list of promises](../docs/promise-list.md).
+**Fixed.** No answer was wrong. It broke D31 and D37 of [the list of promises](../crates/check/promise-list.md).
 
 **How it showed.** In `world-far` of [the promise check](promise-check.md), at 0f9596c with seed 9440436, a key period ended 2 s after two sites had been started again, and before they served.
 The `fresh` guard refused one query and marked another, both after 1.5 s, of about 20,000 beside those faults. The five other sites refused nothing, and answered the same two within 0.75 s.

@@ -1,6 +1,6 @@
 # Bug 272: an update that is open at its only site's handover gets SERVFAIL
 
-**Partly open.** No verdict is wrong, since SERVFAIL says that the outcome is unknown. For a sender that asks one site and does not send again, it breaks B11 and B18 of [the list of promises](../docs/promise-list.md).
+**Fixed** for a client that waits for each reply on plain TCP or UDP: [the successor replies](#the-successor-replies). No verdict was wrong, since SERVFAIL says that the outcome is unknown. For a sender that asks one site and does not send again, it broke B11 and B18 of [the list of promises](../crates/check/promise-list.md).
 
 **How it showed.** In the scenario `stock` of [the promise check](promise-check.md), with seed 9440524, 25 ms between the sites and no fault, a stock `nsupdate` got SERVFAIL from site 1.
 That site handed over within 0.1 s of it. The update had taken effect. The other 34 got NOERROR.
@@ -43,7 +43,7 @@ Four sites were 150 ms apart under a table of 25 ms, and `nsupdate`s ran through
 Such an update takes 3.1 s, which is still late. A client that would have sent again after the SERVFAIL now waits for its own timeout.
 `an_update_over_udp_that_outlasts_a_handover_gets_its_outcome_from_the_heir` failed without the change.
 
-## What remains
+## What remained after that
 
 Over TCP, an update that takes longer than a query may, as beside two hostile leaders (16 D + 395 ms), is still cut short. That happens on busy machines that are far apart too, and at a replica that lags so far that it has not heard of the ticket.
 To wait for those, the warden would have to let every old replica stay longer, and so every thief. The old replica could instead pass its open updates and their connections to its successor, which was not tried: it would give a thief a way to speak to the clean process.
@@ -52,3 +52,30 @@ Its forerunner only compared two constants, and would have gone on failing after
 
 **The longer wait was then tried.** The old replica waited for 16 D + 545 ms at the default settings, and its warden for 100 ms more. Four sites were 100 ms apart under a table of 25 ms, and six `nsupdate`s ran through four handovers.
 Without it 22 of 239 failed, and with it 2 of 242, in one run each. But the old replica could then stay for 1.05 s, where D37 of the promises allows 0.9 s. So it was not kept.
+
+## The successor replies
+
+**How it came up again.** Under [the stable leader](stable-leader.md), `a_reply_that_is_delayed_for_nsupdate_is_not_cut_short_by_a_handover` failed now and then. We suspected the chair, and were wrong.
+In the failing runs the old replica had stayed for its whole 0.5 s, on starved cores. The test has a margin of 100 ms, and also needs 0.55 s between the ticket and the handover, where we saw 0.6 to 1.2 s.
+Three patches had each widened the time that an update gets. But updates have no bound that is as short as a thief's stay should be, so no such patch can end the bug.
+
+**The rule.** A replica that retires hands a connection with one open update back to its warden, with that update's bytes (`server/src/handback.rs`). The warden passes both to the successor, which replies and closes the connection.
+The successor has followed the blocks since its ticket, so it knows the outcome or waits for it, and applies Rule 3.6 itself.
+
+| Option | Why not |
+|---|---|
+| The old replica stays until its updates have outcomes | Up to 4 s, where promise D37 allows 0.9 |
+| The candidate gets all new connections from its ticket on | It cannot sign verdicts or attest proofs yet, so the site would be a fault for a second at each recovery |
+| A channel straight from the old replica to the new | The thief shares the socket's flags, and could make the successor block on it. It could also park its UDP sockets in the successor's queue, and keep the port |
+| The warden relays the update over a connection of its own | The successor would take the thief's bytes for the site's own, and the warden would connect to an address that the thief names |
+| All open updates of a connection | The server keeps only a stub of each, on purpose. A client that pipelines must be able to send again anyway, as when a site crashes |
+
+We had rejected passing connections because it lets a thief speak to the clean process. It now can only as a client can, with one message on a connection to the DNS port.
+The warden looks at the channel once the old process is dead, checks each socket's protocol and local address, and closes all the rest before the UDP port changes hands. The sandbox already forbade `SO_LINGER`, so no close can hang.
+The successor reads nothing from such a connection, so whatever the thief did to it ends with that reply.
+
+**Tests.** `known_bug_272_...` is now `a_slow_update_over_tcp_has_its_outcome_at_a_handover`, with the same scene and eight handovers, in which no `nsupdate` may fail.
+`only_connections_to_the_dns_port_reach_the_successor_and_all_else_is_closed` plays the thief, and `spoil-sockets` now hands all its sockets back too.
+
+**What stays.** A connection with TLS or with several open updates gets SERVFAIL, which is true (`known_bug_272_so_are_several`). So does any beyond about 250 at one handover. If the site is stopped while a ticket is open, a connection that was handed back is closed with no reply.
+The delay in advance stays, since over UDP a reply that is cut short costs `nsupdate` 3 s.

@@ -1,6 +1,6 @@
 # Bug 340: between continents, a guard can take 4.8 s to give up
 
-**Open.** It is the cost of the fix of [bug 271](bug-271-guard-gives-up-on-far-sites.md). No answer is wrong. It breaks the 1.5 s of D31 in [the list of promises](../docs/promise-list.md).
+**Open.** It is the cost of the fix of [bug 271](bug-271-guard-gives-up-on-far-sites.md). No answer is wrong. It breaks the 1.5 s of D31 in [the list of promises](../crates/check/promise-list.md).
 
 **How it showed.** A guard has just three sites in reach, and its cluster file has the `query_wait_ms` of `deploy/world.csv`. Two of them serve its probes and never reply to the query.
 The query was lost in this scene before too, but after 1.5 s. Now it holds one of the guard's places for 4.8 s, so a third of the queries fill them.

@@ -11,7 +11,7 @@ It does not know the newcomer's key there, and rejoins only in its own epoch. Th
 **Fix.** If a peer stands in a later epoch, the waiting replica executes the blocks up to the newest finalization that it can verify. It casts no vote for that, just as a candidate does.
 It then asks the new roster where it stands. What the replaced incarnation has said no longer counts, or the newcomer could be passed over in silence.
 
-The rules of the rejoin are the same, one epoch later. [The model](../docs/models.md#the-rejoin) was given that rejoin only after the fix. It finds no fork, unless the replaced incarnation's word counts (`heeds-replaced-incarnation`) or the replica at once votes for a block (`votes-after-handover`).
+The rules of the rejoin are the same, one epoch later. [The model](models-in-full.md#the-rejoin) was given that rejoin only after the fix. It finds no fork, unless the replaced incarnation's word counts (`heeds-replaced-incarnation`) or the replica at once votes for a block (`votes-after-handover`).
 
 A first version of that check was taken back, since one search missed a situation that it was meant to reach. Its first epoch had one view, and a replica votes on into the next epoch only if there are two. Each test now names the situations that its search must reach.
 

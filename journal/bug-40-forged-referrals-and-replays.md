@@ -1,6 +1,6 @@
 # Bug 40: a hostile site forges NS and glue, and replays old records, for a stock resolver
 
-**Open. No server can fix it.** It breaks B1, B3 and B7 of [the list of promises](../docs/promise-list.md).
+**Open. No server can fix it.** It breaks B1, B3 and B7 of [the list of promises](../crates/check/promise-list.md).
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # Bug 59: failures that nobody has diagnosed
 
 **Partly open.** None of them lost data or gave a wrong answer. Nothing was changed for them. Three are gone, three are explained, and two are open.
-`known_bug_59_nothing_is_kept_of_a_replaced_peer` shows the leak. What is gone or explained leaves nothing to show, and the other open rows say why they have no test.
+The leak went with [commonware's network](own-links.md), and `nothing_is_kept_of_a_replaced_peer` passes. What is gone or explained leaves nothing to show, and the other open rows say why they have no test.
 
 | How it showed | What is known now |
 |---|---|
@@ -11,5 +11,5 @@
 | A storm of updates had [5,947 late outcomes](failing-disks.md#a-fifth-site-that-is-heard-but-far-behind) | **Explained, but not proven.** The checker had not been told of the storm's faults, which took up to seven sites, so it counted the updates that had to wait. Whether that accounts for all of them was not counted |
 | Of 23 recoveries at two sites that always played `grind`, only four reached `done`, and one took 127 s (seed 207 of [the independent check](independent-check.md)) | **Explained, by reading.** A recovery is done when a block holds the successor's nonce. A `grind` replica sends its gossip only to its accomplice, and both lose their turns as leaders, for 60 s, then 120 s, and so on. So the hostile successor held up its own confirmation. Its handover was on time, so no promise was broken |
 | Two proofs from Sydney took 1.8 s, where 1.7 are allowed, during [a transfer of 6 GB](separate-machines.md) | **Open, and cannot be shown in a test.** It needs seven machines and that zone, and was not repeated. The simulator charges nothing for the computing of a transfer, and has no congestion control |
-| A replica that was never replaced grew from 81 to 106 MB in 480 epochs | **Explained, and a small part is open.** With three of four sites recovered in turn, the fourth grew by 0.25 MB for each of 300 epochs. A build that sampled its live allocations gave three causes. Two thirds are the cached tables of replaced keys (`simd/src/key_tables.rs`), which end at 1,024 keys. A sixth are the steps that are kept for peers, which have a limit too. About 10 kB for each epoch are commonware's counters for each peer's identity, which it never removes. That takes a change in commonware. A replica that is replaced every ten minutes sees about seven epochs |
+| A replica that was never replaced grew from 81 to 106 MB in 480 epochs | **Explained, and fixed.** With three of four sites recovered in turn, the fourth grew by 0.25 MB for each of 300 epochs. A build that sampled its live allocations gave three causes. Two thirds are the cached tables of replaced keys (`simd/src/key_tables.rs`), which end at 1,024 keys. A sixth are the steps that are kept for peers, which have a limit too. About 10 kB for each epoch were commonware's counters for each peer's identity, which it never removed. A replica that is replaced every ten minutes sees about seven epochs |
 | In `stranger` of [the promise check](promise-check.md), with seed 9440638 at `e6f5600`, both flooded sites left the same query over TCP without a reply. They were the only two lost among 10 million | **Open, and seen once.** The client's address was listed, and its five standing connections stayed open. That both were lost in one instant points to the client's side, which shares its network with the flooder, but no packets were captured. There is no test, since nothing is known to repeat it |

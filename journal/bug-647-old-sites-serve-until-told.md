@@ -24,3 +24,17 @@ One or two withdrawn sites refuse, as replicas do (D53). Until `rescue settle`, 
 
 **Tests.** lab: `no_old_site_that_starts_after_a_founding_answers_without_its_administrators_word`, `a_survivor_that_missed_a_move_denies_no_saved_name`, `a_survivor_that_is_cut_off_from_a_later_estate_does_not_show_the_earlier_serial`,
 `a_share_is_erased_after_its_successor_has_been_rescued_too`. protocol: `outage::withdrawn::tests`.
+
+## What a later seal makes a site refuse
+
+A site that answers without leases asks every other site for its newest seal, four times a second, and passes on what it has heard. A seal with a later serial proves that its own data is stale, whatever the pledges say:
+
+| The seal is | The site refuses, within 2 s |
+|---|---|
+| Of a cluster that was [founded again](../docs/runbooks/refound.md), or of a rescue in which this site has not taken part | All queries |
+| Over 512 blocks above the site's version | All queries. A replica answers again once it has caught up |
+| Less far ahead | The serial, and at a replica all queries until it has that block or version. It also fetches that version, and then no longer gives what has changed in it. If the version is withheld, it goes on answering |
+| Of another history, after a [rollback](../docs/runbooks/rollback.md) | Nothing, since a hostile site may have kept it. All queries if three sites hold such a history |
+
+An update can be saved and never sealed. So a site also refuses all queries if three withdrawn sites hold later updates than it knows of.
+The log says why a site refuses all. `serve_stale` overrides this table. A replica remembers the seal of a cluster that was founded again across its restarts.

@@ -1,7 +1,7 @@
 # Bug 68: an erased voting key stayed in a replica's memory
 
 **How it showed.** `what_a_replica_has_erased_is_gone_from_its_memory` used to search until it passed. Once it searched a single time, 10 s after the erasure, it found
-the incarnation's first voting key in three of six runs, three key periods after its use. That breaks D47 of [the list of promises](../docs/promise-list.md).
+the incarnation's first voting key in three of six runs, three key periods after its use. That breaks D47 of [the list of promises](../crates/check/promise-list.md).
 
 **Cause.** The stack was cleaned after work with a secret, and the registers were not. A debugger showed the way of the key. `memcpy` left it in `zmm17`, which little else uses. The first call of
 a function in a shared library then had the dynamic linker save all registers on the stack. From there the unused bytes of a structure took it to the heap, where it stayed.

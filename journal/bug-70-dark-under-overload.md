@@ -1,6 +1,6 @@
 # Bug 70: with too few cores, a backlog is not worked off, and most queries are refused meanwhile
 
-**Open. One thing that fed it is mended, and it did not show in the one run since.** It breaks B11, B12, B16 and D38 of [the list of promises](../docs/promise-list.md).
+**Open. One thing that fed it is mended, and it did not show in the one run since.** It breaks B11, B12, B16 and D38 of [the list of promises](../crates/check/promise-list.md).
 
 **How it showed.** In the scenario `many` of [the promise check](promise-check.md), seven sites and their clients had about five busy cores in all, for 300 updates a second and a recovery of each site every 20 s.
 After an outage, 1,000 updates and several handovers were waiting. The cluster then saved about 40 updates a second, in blocks that took several seconds, for over 70 s with no fault left. Leases came and went, and

@@ -1,7 +1,7 @@
 # Bug 71: after five sites were restored, the whole zone was dark for 20 s
 
 **How it showed.** In the scenario `five-old` of [the promise check](promise-check.md), five sites came back with disks that were 8 s old, beside two sound ones. All seven sites and both guards
-refused every query for 21 s, although all had the newest zone after a second. Then they served it, marked. No answer was wrong. It broke B16 and D9 of [the list of promises](../docs/promise-list.md), and came with the fix of [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md).
+refused every query for 21 s, although all had the newest zone after a second. Then they served it, marked. No answer was wrong. It broke B16 and D9 of [the list of promises](../crates/check/promise-list.md), and came with the fix of [bug 9](bug-09-stale-answers-from-sites-that-are-cut-off.md).
 
 **Cause.** A replica whose disk had gone back ended, and its site ran only a candidate. A candidate has no key in the roster, so it cannot pledge, and two sound sites are too few for an outage.
 The pledges came when the wardens started the old replicas again, 20 s after the tickets.

@@ -6,7 +6,7 @@
 
 **Cause.** A site erases a share only when it has stored a sealed version of a later period.
 
-**Tried, and failed.** Two cures were put into [the model of the key](../docs/models.md#the-key), with four sites. Neither was built in the product.
+**Tried, and failed.** Two cures were put into [the model of the key](models-in-full.md#the-key), with four sites. Neither was built in the product.
 
 | A site that is cut off erases its secrets | The key stays secret | f + 1 sites keep their shares |
 |---|---|---|

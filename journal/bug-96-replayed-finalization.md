@@ -70,3 +70,6 @@ Operators accept a rollback at clients, and no site hears of it. Nor would it he
 
 A rescue does not need the log. `a_rescue_keeps_the_new_history_after_votes_of_the_lost_one_have_stopped_the_log` stops the log of four real sites after they have saved an update in the new history.
 Their estate has that update, and not the lost history's. `rescue settle` needs `--accept-loss`, since it sees a final block that follows nothing that it has. The test does not go on to the founding.
+
+The lost history must be in a later term than the new one, or its certificates are merely old. A term has 2³⁰ views, so its 200 updates alone did not ensure that.
+On a busy machine the new history changed its chair more often than the lost one in two runs of five, and in just those the log went on. The lost history now changes its chair six times.

@@ -1,7 +1,7 @@
 # A check of the stable leader
 
 A language model that wrote none of the code ran these scenes and read the tests. The code was commit 1b6cb665 of the
-stable leader, which is not in the product. It was compared with f62ef85f, in which leaders take turns.
+stable leader, before it was in the product. It was compared with f62ef85f, in which leaders take turns.
 That commit lacks the later rule for bystanders. The machine had a load of 150 to 490 on 32 cores, so times on real processes prove little.
 
 **No scene lost a saved update, stopped a cluster for good, or caused a panic.** Two targets were missed, and some tests are weaker than before.

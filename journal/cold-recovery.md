@@ -58,7 +58,7 @@ The first guess was that the rests were too short. There were none: the first si
 
 Rests would have made the first candidates find no segments, and copy the zone. But the signing walks through the zone in order, so each part is now written as soon as it is signed.
 With 700,000 names, 13 of 16 segments were there 2 s before the cluster was ready. A site that was killed on the way ended with the same amount of segments as the others.
-The CPU time of the first signing now includes this work. [docs/performance.md](../docs/performance.md) has that benchmark's last figures.
+The CPU time of the first signing now includes this work. [earlier-figures.md](earlier-figures.md#updates-1) has that benchmark's last figures.
 
 **A turn right after a cold recovery still copies the zone.** Putting the turn off until the segments are written would let a replica delay its own replacement.
 A cold candidate could write segments without mapping them, but its successor would map them beside a whole zone on the heap, so the site would still need the memory of two.
@@ -68,3 +68,12 @@ That turn now reads the image from the disk, and writes its own faster.
 
 Nothing was changed. A trace shows three flushes in each view, for the block and two votes, and ten more a second for marks, seals and new files. So 15 a second would need under two views a second in place of nine,
 which the bound on an update's time does not allow, or [votes that are sent before a flush](block-cost.md#flushes).
+
+## What a small zone's fetch repeats
+
+A test of a cold recovery allowed 1.5 times the zone's 37 MB to be transferred. Three fetches on a busy machine took 1.25, 1.26 and 1.54 times as much, each in one attempt.
+Once no part is idle, a second source is asked for those that are late, and the windows of nine connections hold more than this whole zone. So the scheduler decides the figure, and the design bounds it only by f + 1 copies.
+
+We first let the test allow two copies. A second reader found that looser, so the limit of 1.5 is back, and the fetch was changed instead.
+Once over 4 MiB have arrived and the repeats are over a fifth of the other orders, each connection waits half a second before each further repeat. A source that stalls still loses its parts, at two a second for each honest connection.
+Forbidding further repeats would have let it hold each part for 5 s. Smaller fetches are left alone, since their outlines alone are repeated that often.

@@ -236,3 +236,234 @@ These are from a busy EPYC, where a bare UDP echo gave only 70,000 to 130,000 an
 | The cores of a replica with 100 mirrors that get no queries | 1.1 to 1.3, against 0.6 with none | under 2 |
 | The updates' p99 with those mirrors on the same machine | 45 to 156 ms, against 38 to 137 | within 10%: not shown |
 | A flooded site's answers on the map, with updates against without | 83% | 90%: **missed** |
+
+## The manual before 0.3.0
+
+This was docs/performance.md until [0.3.0 was measured](figures-of-0-3-0.md). Its "current design" is that of commit `c21d28ca`.
+
+Only [the first section](#with-the-stable-leader) is of the current design. **Every other figure was measured on 0.1.0 or a commit before it, and not since.**
+[The list of targets](targets.md) says which aims 0.1.0 met, and [sizing.md](../docs/sizing.md) what a site needs.
+
+Except under [Seven machines](#seven-machines), all seven sites and the load shared one virtual machine that ran nothing else. It had 32 EPYC cores **without AVX-512 IFMA**, 128 GB and one disk.
+Each run had a release build, default settings and checked answers. An update's time counts from when it was due until its third acknowledgment.
+The older figures for queries are those of sites that are [never paused](../docs/site.md#paused-machines). At others, each answer also waits for a round trip between sites.
+A cell lists every run. No answer was wrong or stale, and no saved update was missing. Unless a row says otherwise, every update was saved and no query was lost.
+Of the figures of 0.1.0, the full load and the cases `300`, `3000`, `signing` and `kill` ran on its final code, commit `f33bbf6e`. Unless stated, the others ran shortly before it, on commits since `f608172a`.
+A star, after a figure or set apart for a whole cell, marks runs during or around which the host held back the machine's cores, for 1 to 4% of their time on average. For the other older figures that was under 0.4%.
+
+### With the stable leader
+
+These runs are of commit `c21d28ca`. They had 20 registrars in Washington, and the sites' witnesses shared the one disk. Between continents, the lab adds the round trips of [world.csv](../deploy/world.csv).
+**The host was busy,** and held back the machine's cores for 5 to 6% of their time, and for 1 to 7% in the runs of 0.2.0. Each row changes this command as it says:
+
+    septet-lab bench --size 20000 --delays deploy/world.csv --clock timekeeper --updates 300 --qps 1000 --seconds 10
+
+| Updates | Median, ms | p99, ms | Slowest, ms | p99 in 0.2.0, ms |
+|---|--:|--:|--:|--:|
+| `--seconds 30 --refresh 105s` | 348, 335, 336 | 465, 452, 469 | 645, 641, 635 | 738, 737, 722 |
+| `--algorithm 13` | 415, 420, 419 | 436, 442, 436 | 477, 485, 444 | 726, 700, 698 |
+| `--seconds 15 --hostile 2=grind --hostile 6=grind`, the chair and its deputy | 436, 438, 437 | 1,602, 1,631, 1,722 | 1,767, 1,798, 1,887 | 1,316 |
+| `--seconds 12`, without `--delays` | 21, 22, 22 | 32, 35, 31 | 58, 41, 37 | 36, 33, 29 |
+
+| With `--size 200000 --qps 0`, and without `--delays` | Saved a second | Median, ms | p99, ms | A replica's CPU for an update, µs |
+|---|--:|--:|--:|--:|
+| `--updates 3000 --registrars 3000 --seconds 8` | 2,981, 2,977, 2,975 | 83, 76, 86 | 128, 115, 129 | 355, 338, 358 |
+| `--updates 20000 --registrars 400 --seconds 6` | 16,058, 15,184, 14,710 | 248, 289, 365 | 4,755, 5,173, 5,613 | 217, 224, 232 |
+
+With the delays, 3,000 registrars and 10,000 updates a second, **8 to 9% of the updates were not saved** within 10 s, and 7 to 8% in 0.2.0. The cause is not known, and may lie in the lab.
+
+| Answers, except for a name that is changing | A referral's median, ms | Its p99, ms | Denials over 5 ms, % |
+|---|--:|--:|--:|
+| `--seconds 30 --refresh 105s` | 1.4, 1.0, 1.1 | 9.0, 6.1, 7.5 | 6.9, 2.6, 4.1 |
+| `--algorithm 13` | 0.49, 0.58, 0.58 | 1.8, 3.4, 2.8 | 4.7, 5.3, 0.4 |
+| `--qps 120000 --asked 1` † | 2.0, 2.0, 1.9 | 3.9, 4.3, 4.1 | 5.3, 6.3, 6.2 |
+| The same with `--mirrors 1` † | 2.8, 2.9, 2.9 | 5.3, 5.5, 5.7 | 6.8, 8.3, 8.0 |
+| `--clock peers --asked 1`, which asks Dallas † | 150, 149, 150 | 154, 154, 154 | 100, 100, 100 |
+
+† These rows are [of commit `3b3787d3`](figures-with-early-fences.md), whose leaders took turns, on a quiet host.
+
+**The aims for the run of 30 s are missed.** They are a median of 305 ms and a p99 of 375 ms for an update, and a p99 of 1 ms for a referral. In that run a replica uses 0.9 cores, which is 2.9 times as much as in 0.2.0.
+[The journal](figures-with-the-stable-leader.md) has the other kinds of answer, the CPU times and each target.
+
+### Updates
+
+From here on, all figures are of 0.1.0 or earlier.
+
+    experiments/figures/run target/release CASE...
+
+[That script](../experiments/figures/run) has the options of `septet-lab bench` for each case. It uses 400 registrars of uneven size, and a new seed for each run.
+On one machine the sites have `never_paused = true`. `--clock timekeeper` and `--clock peers` give them [the ways of real sites](../docs/site.md#paused-machines), and `--home SITE` puts the registrars beside another site than site 2.
+`9c93cd50` is the last commit before the update path was rebuilt, and `6dc0466` the first version that worked. The CPU time is that of all seven replicas, in 10 s of load.
+
+| Case | | 0.1.0 | `9c93cd50` | `6dc0466` |
+|---|---|--:|--:|--:|
+| `300` a second | Median, ms | 15, 15, 18 \* | 15, 14, 15 | 23, 24, 25 |
+| | p99, ms | 24, 24, 65 \* | 27, 28, 28 | 57, 67, 60 |
+| | CPU, s | 46, 44, 52 \* | 69, 65, 67 | 47, 50, 53 |
+| `3000` a second | Median, ms | 64, 62, 70 \* | 67, 65, 67 | 39 |
+| | p99, ms | 103, 98, 122 \* | 104, 100, 101 | 142 |
+| | CPU, s | 64, 61, 67 \* | 94, 88, 91 | 110 |
+| `25ms` one way, 300 a second | p99, ms | 173, 172, 172 | 178, 176, 176 | 269, 280, 284 |
+| | CPU, s | 22, 21, 21 | 27, 26, 26 | 24, 26, 26 |
+| `signing` 300,000 new names | Time, s | 10.3, 13.9, 11.5 \* | 14.0, 12.8, 13.0 | |
+| | CPU, s | 224, 255, 231 \* | 352, 321, 330 | |
+| A `script` of 10,000, with `update --parallel` | Time, s | 0.90, 0.92, 0.99 | | |
+
+The starred runs did not alternate with those of the older commits. [Those that did](targets.md#in-turn-with-9c93cd50) had a p99 of 23 ms at 300 a second, and took 0.64 of the CPU of `9c93cd50` at both rates.
+With `--algorithm 13`, the case `3000` takes 1.14 to 1.18 times the CPU of algorithm 15, and `signing` 1.4 times.
+
+#### Between continents
+
+These cases have the round trips of [world.csv](../deploy/world.csv), and the registrars are in Washington. The lab adds the delays. Real TCP over such distances [is slower](#seven-machines).
+
+| Case | Median, ms | p99, ms | Slowest, ms |
+|---|--:|--:|--:|
+| `map-300`, for 20 s | 573, 572, 574 | 685, 684, 682 | 759, 743, 745 |
+| The same at `9c93cd50` | 601, 603, 603 | 778, 780, 779 | 791, 797, 791 |
+| `map-3000`, for 20 s | 599 | 760 | 843 |
+| `map-10000`, for a minute | 667, 659 | 890, 875 | 1,009, 1,090 |
+| The same on the final code of 0.1.0. The first run broke the 2 s, and lost 0.09% of queries | 858, 692 \* | **4,088**, 965 \* | **5,967**, 1,401 \* |
+| `kill`: two sites die at 10,000 a second. 0.01 to 0.14% of queries were lost | 707\*, 681, 687 | 1,110\*, 1,098, 1,114 | 1,225\*, 1,171, 1,254 |
+| `bulk`: one key moved a million names, at 11,100 a second. Others' updates | 624 | 756 | 854 |
+
+The run that took 6 s was not diagnosed. Its host was busy, but so was that of the second, which was made because of it.
+
+In `race`, sites are 100 ms apart, and 200 registrars make 10,000 attempts a second on the same names. All 100,000 attempts got a verdict, the last within 0.6 s of the load's end.
+The slowest of the other updates took 706, 719 and 698 ms. At `9c93cd50` their median was 4.5 s, and 18% of the attempts got no verdict.
+
+#### The highest rate, and overload
+
+| No delay, a million names, for a minute | Saved a second | Median, ms | p99, ms | A replica's CPU for an update, µs |
+|---|--:|--:|--:|--:|
+| `"peak --updates 10000"` | 9,990 | 111 | 151 | 244 |
+| `peak`, which offers 18,000 | 11,570 | 910 | 25% were not saved in 10 s | 292 |
+| `"peak --refresh off"` | 11,450 | 980 | 26% were not saved in 10 s | 296 |
+
+On 100,000 names, `overload` offered 40,000 and 90,000 a second for 8 s. In the second half the cluster saved 14,570 and 12,310 a second.
+In these four overloaded runs, 0.05 to 0.34% of queries were lost or refused, and their p99 was 350 to 390 ms. [Bug 392](../docs/known-issues.md#too-little-cpu-memory-or-bandwidth) describes what users see then.
+
+### Seven machines
+
+Each site had a virtual machine of 8 EPYC cores with AVX-512 IFMA and 32 GB, on shared hosts whose speeds differed by a factor of three. Their traffic went through tunnels, which took about one of those cores.
+The links used BBR, and had the round trips of [world.csv](../deploy/world.csv) and no added loss. 400 registrars were spread over four more machines in Washington, and the times are those of the worst of the four.
+Each figure is from one run. Unless stated otherwise, the zone had 21 million delegations, packets had up to 60,000 bytes, and the build was an optimized one of `f33bbf6e` or of a commit with the same path for updates.
+[The journal](the-peak.md) has the causes of the misses, and [sizing.md](../docs/sizing.md) what follows for a site.
+
+    TIMING="--delays $PWD/deploy/world.csv" experiments/machines/found DIR SIZE HOST...    # then copy DIR to each machine
+    experiments/machines/join DIR N NETWORK && septet site run --dir DIR/site-N            # at site N
+    cd DIR && septet cluster-file --genesis genesis.json                                   # at load machine K
+    septet-lab bench --cluster . --size SIZE --registrars 400 --part K/4 --begin-at TIME --updates 10000 --seconds 60
+
+In the runs of the next three tables every update was saved, none was missing afterwards, and no answer of an honest site was wrong, stale or marked.
+
+**10,000 updates a second between continents.** In the first two rows each replica was replaced every five minutes.
+
+| Times in ms | Median | p99 | Slowest | Aim |
+|---|--:|--:|--:|---|
+| A minute, just after all sites have started | 668 | 942 | 1,125 | A p99 under 1 s |
+| A second minute | 676 | 957 | 1,134 | The same |
+| Frankfurt and London are killed after 20 of 40 s | 819 | 1,502 | 1,750 | 2 s at most |
+| Dallas and Washington are, while Frankfurt is benched | 943 | 1,871 | 2,045 | The same: **missed** |
+
+With packets of 1,500 bytes and a million names, the slowest update of a peak's first seconds took 1.9 and 2.5 s, and the p99 was then 0.8 s.
+One key moved a million names at 10,700 a second, where the aim is 10,000. The other registrars' p99 was 826 ms meanwhile.
+
+**Under full load, for a minute.** Each site also answered 120,000 queries a second. They were made on its own machine, which took 1.7 of its cores.
+Frankfurt and Sao Paulo were hostile, with `3=bad-shares,equivocate,false-ack,bad-chunks 7=censor,replay,slow-leader,bad-chunks`, and each replica was replaced every five minutes.
+
+| Updates a second | Median, ms | p99, ms | Slowest, ms | Queries lost at the worst honest site |
+|---|--:|--:|--:|--:|
+| 10,000, three runs | 894, 957, 959 | 1,918, 2,065, 2,011 | 2,323, 2,372, 2,314 | None, 0.7%, none |
+| 5,000, with both hostile leaders benched already | 731 | 993 | 1,321 | 0.4% |
+| 300 for 75 s, with one cold recovery and no other | 629 | 1,080 | 1,275 | None |
+
+**The aim of 2 s is missed at 10,000 a second.** On another set of machines, which were slower, the slowest update took 2.7 to 4.5 s with a million names.
+The recoveries during the three runs fell mostly on the hostile sites.
+
+**Ordinary faults,** with a million names, packets of 1,500 bytes, 10,000 queries a second at each site, and a recovery every 20 s. A pause or a cut lasted for 15 of 36 s. The aim is 2 s.
+
+| Times in ms | 300 updates a second | 3,000 |
+|---|--:|--:|
+| The slowest update while Dallas and Washington are paused, and return | 1,598 | 1,806 |
+| While Frankfurt and London are cut off, and return | 1,571 | 1,737 |
+| The same for Tokyo and Sydney | | 1,111 |
+| The p99 while every machine loses 1% of what it sends | 1,284 | 4,005: **missed** |
+
+The sound sites lost no query. But one more run with Tokyo and Sydney gave no times, and in it a sound replica stood still for 1.7 s and lost that time's queries.
+
+| Recovery | Measured | Aim |
+|---|--:|---|
+| A warm one, with no load | 8 s | 20 s |
+| At an honest site, during or soon after 10,000 updates a second | 15 to 44 s | |
+| A cold one in Sydney under the query load, from sources of which two lie | 53 s | 30 s: **missed** |
+| From a start in Sydney with an empty data folder until it serves, with no load | 31 s | |
+| From a restart of all sites until all serve, with the files in the page cache | 4 s; 18 s just after a peak | 8 s |
+
+The rest of this section is from [shortly before `b27520f6`](seven-machines.md). With 20 million names and 300 updates a second, a warm recovery took 9 to 18 s under the query load.
+It raised a site's memory by 11%, and wrote 1 to 4% of the zone. The aims are 20 s, 25% and 5%.
+With no added delay and 2 million names, the cluster saved 13,500 of 20,000 updates a second, where the aim is 50,000.
+
+**Mirrors** of one site, each on such a machine, with 2 million names and 300 updates a second. `septet-lab ask` made each one's queries on its own machine for 8 s, and took about half of its cores.
+
+| Mirrors asked | Queries a second to each | Answers a second from the first | From the first four | From all |
+|--:|--:|--:|--:|--:|
+| 1 | 420,000 | 338,000 | | |
+| 4 | 420,000 | 322,000 | 1,414,000 | |
+| 16 | 420,000 | 328,000 | 1,415,000 | 5,330,000 |
+| 16 | 200,000 | 200,000 | 800,000 | 3,200,000, with none lost |
+
+A mirror's own cores limit it. The replica spent a quarter of a core and 7 MB a second on all sixteen. In the last row a query's median time was 16 to 52 ms, and 17 ms with one mirror asked alone.
+
+### A registry's full load
+
+This is four minutes of 4 million delegations, 120,000 queries a second at each site, and 300 updates a second, on the one machine.
+Two sites are hostile, every replica is replaced twice, and one is killed. The load begins as soon as the zone has been signed.
+
+    septet-lab larkspur --seconds 240 --scale 1 --seed SEED
+
+| | 0.1.0 | `9c93cd50`, on a like machine\* |
+|---|--:|--:|
+| Updates' median, ms | 22\*, 19, 19 | 28 |
+| Their p99, ms | 92\*, 71, 69 | 97 |
+| The same after the first 30 s | 73\*, 59, 59 | 87 |
+| The slowest, ms | 277\*, 227, 263 | |
+| Queries lost, % | 0.3\*, 0, 0 | 0.008 |
+| Queries' p99, ms | 149\*, 14, 17 | 59 |
+| Idle cores | 7.9\*, 9.1, 9.1 | 7.0 |
+| A replica's peak memory, MiB | 1,894\*, 1,840, 1,824 | |
+
+**The aim of a p99 of 50 ms is missed.** The slowest updates come as the attack begins, when the hostile leaders get their turns back, and at the kill.
+
+### Queries
+
+The figures are thousands of answers per CPU-second, with the worst p99 of the three runs. Septet also saved 300 updates a second, and a replica's CPU time includes that work.
+Knot and NSD served the same 500,000 delegations with no updates. `net.core.rmem_max` was 4 MiB.
+
+    peers/compare DIR --size 500000 --updates 300 --rates 30000 120000
+
+| | 30,000 queries a second | p99, ms | 120,000 a second | p99, ms | Memory, GB |
+|---|--:|--:|--:|--:|--:|
+| A replica | 28, 30, 29 | 2.7 | 73, 73, 71 | 3.0 | 0.62 after signing, 0.32 after a restart |
+| A mirror | 57, 58, 58 | 4.5 | 104, 97, 99 | 5.9 | 0.26 |
+| Knot | 42, 40, 41 | 0.7 | 64, 65, 63 | 0.9 | 0.67 |
+| NSD | 41, 37, 37 | 0.7 | 58, 61, 58 | 1.0 | 1.14 |
+| A bare UDP echo | 67, 62, 64 | 0.8 | 97, 98, 96 | 1.0 | |
+
+**A guard** gives 38,000 to 41,000 answers per CPU-second in six runs of the case `guard`, which sends it 35,000 queries a second and no updates. That of `9c93cd50` gives 17,300.
+But its median time is 1.4 to 1.8 ms against 0.9. With 300 updates a second it gives 29,000 to 37,000, and loses none of 120,000 queries a second:
+
+    peers/builds target/release --ask guard --workers 4 --rates 20000 35000 70000 120000 --updates 300
+
+**A hundred mirrors** of one site, which get no queries, raise its replica's use of cores from 0.5 to 1.05. The updates' p99 stays at 21 or 22 ms, also while ten mirrors start empty and one is frozen.
+That is from three rounds of `experiments/mirrors/run target/release many`, with four sites.
+
+[serial.md](../docs/serial.md) says how many denials wait, [serving.md](../docs/serving.md#the-first-seconds-of-an-outage) what an outage costs, and [sync.md](../docs/sync.md#how-long-it-takes) how long a reconcile takes.
+The journal has [the time of each command](commands.md). The cost of each attack and the twenty-minute load were last measured on [older code](earlier-figures.md).
+
+### Where the limits lie
+
+- **The rate of updates is limited by CPU.** At the highest rate the machine is 87% busy, and an update costs each replica about 290 µs. The signatures, hashes and system calls that it cannot avoid are estimated at 45 µs with IFMA, so the code is about six times above that floor, in part because this processor lacks IFMA.
+  No one part dominates. Curve arithmetic takes a fifth of the machine, copying and allocating memory 8%, and BLAKE3 7%. Every site does all the work, so more sites do not help.
+- **At low rates the cost is that of a block.** At 300 updates a second a replica uses 0.6 cores, of which the updates themselves explain an eighth. The rest goes to votes, flushes and waking threads.
+- **Between distant sites the limit is the distance.** At 25 ms one way the median is 5.7 delays. About a tenth of that time remains with no delay.
+- **Queries are limited by the kernel.** A mirror costs about as much as a program that only echoes datagrams.

@@ -75,7 +75,7 @@ The fence itself stays, so this needs none of the generations that we had planne
 **Bystanders.** Under a stable leader that is not enough. By a count of its deadlines on the map, a hostile leader and a hostile deputy can hold a query for 1,800 ms, and a search of 56 plans reached 1,555.
 But that is one known pair. So a version is published early only once three of the *other five* sites have executed it, and a query is spared if all five say that they have not.
 If the pair is hostile, those five are honest and answer: a script that held a query for 1,272 ms then holds it for 458. If one of the five is hostile, the deputy is honest. The count for that is 1,550, a search of 50 plans reached 1,298, and the worst of six more that were written by hand 1,398.
-The same rule covers slow disks, since their sites still answer. It costs 24 ms, because the leader's own word no longer counts. While leaders take turns it would cost 71 and is not needed, so all seven count.
+The same rule covers slow disks, since their sites still answer. It cost 24 ms until [bystanders trusted themselves](a-bystander-trusts-itself.md), because the leader's own word no longer counts. While leaders take turns it would cost 71 and is not needed, so all seven count.
 
 **Probation.** A failed leader gets grants of no length until the next block is final. Under a stable leader that took the slowest update of one attack from 2,154 ms to 1,887. While leaders take turns, we found no plan in which it mattered.
 If a block that was released early is undecided, all sites go on probation, since a lease holder is then as dangerous as a deputy. An honest site's queries wait a round trip meanwhile.
@@ -108,6 +108,8 @@ That last rule takes the mean of each site's longest delay for a hop. It is an e
 
 ## What is open
 
+[A later change](lost-packets-and-leases.md) replaced the rule for prompt sites, and mended most of this.
+
 Two dead sites beside 1% loss get queries refused where sites ask their peers: 1 to 4 in 10 s on three seeds without early fences. Under a stable leader one was refused with the shared clock too, which was not compared with a run without them.
 
 ## The tests
@@ -116,3 +118,14 @@ Two dead sites beside 1% loss get queries refused where sites ask their peers: 1
 `publication.rs` tests that rule directly, and those for the delays, deferred NSEC3 records, sparing, bystanders and probation. No test covers the rule for a block that raises the level. `early_pledges.rs` has four mutants.
 The simulator checks what ordering tells the leases, and has four planted bugs for early fences. `lab/tests/main/early_fences.rs` plays seeds on an uneven table.
 `rough_seeds_keep_every_promise`, which failed with the first attempt for a reason that was never found, passed with this one.
+
+## The rules in full
+
+The remotest site is the last to learn that a block is final, and its [fence](../docs/DESIGN.md#5-freshness) would then have to cross the world again.
+So if the one-way delays in the table differ by 5 ms or more, the sites fence and release a block while they still vote on it. There is no setting for that, but it needs a [serial period](../docs/serial.md):
+a block that raises the serial, or changes an NSEC3 record that all denials carry, is fenced only once it is final.
+
+A query for one of the block's names then waits until the block is decided, or until the other sites have told this one that it cannot have been published. Queries for other names and for the SOA do not wait for that.
+The sites release no block early while their timeouts are lengthened, or if the table would let hostile leaders keep it undecided for longer than a query may wait.
+They fence none early while many links are late, and say so in their logs. That takes four links within 1.5 s, beside those of the two worst sites, as with three slow disks or from about 0.1% packet loss. Leases between far sites then last up to 340 ms longer, so that a lost packet seldom makes queries wait.
+If ordering stops while more than two sites are faulty, queries for the names of the undecided blocks may be refused.

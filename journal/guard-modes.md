@@ -91,3 +91,18 @@ Earlier, at `3cb9fa5` and on 16 cores, `fresh` added 0.4 and 0.7 ms at the media
 A site that had been silent for a second was not asked at all. But honest replicas may all hold their
 queries that long, such as when a partition heals, and the guard would then have failed queries at
 once that it could have answered a moment later. Silent sites are now asked last.
+
+## Details that the manual leaves out
+
+| File | Holds |
+|---|---|
+| `.seal` | The newest seal, which `septet status` and other guards share |
+| `.floor` | The highest version that the guard has passed on |
+| `.exposed` | The highest of those versions that three sites had shown. The guard gives no answer below it |
+| `.marked` | The highest version from which a marked answer has come |
+| `.boot` | The boot of the machine in which `.floor` was last known to be complete |
+| `.lock` | Nothing |
+
+The guard does not start while the disk fails to read one of these files. If you move the file away, the guard forgets what it held.
+
+The guard asks the fastest sites first, and others after twice the usual round trip. A site that is caught lying is asked last for a minute.

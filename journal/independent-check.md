@@ -1,7 +1,7 @@
 # The independent check
 
 Tests that are written with the code share its reading of the promises. `crates/check` was written from the promises and
-the documents, without reading the implementation. [docs/promises.md](../docs/promises.md) says what it checks. This page has
+the documents, without reading the implementation. [the-check-in-full](the-check-in-full.md) says what it checks. This page has
 its runs on one machine, and [another](separate-machines.md) those on seven.
 
 **With fences on, no run has lost a saved update, or broken P1 or P3. Six runs broke P2**, while [two NSEC3 records were allowed to trail](#short-leases-and-unsealed-versions).

@@ -1,7 +1,7 @@
 # The last check
 
 It was made on release binaries of f33bbf6e, the last change of the product's code before 0.1.0, by a model that wrote none of that code.
-[promises.md](../docs/promises.md) describes the check. Every seed was new, and was run once. [The runs before it](starved-check.md) found two bugs that are now fixed.
+[the-check-in-full](the-check-in-full.md) describes the check. Every seed was new, and was run once. [The runs before it](starved-check.md) found two bugs that are now fixed.
 
 **No saved update was lost, no verdict was wrong, and no honest site, mirror or guard gave a wrong answer.** The records hold over 1.4 million updates and 12 million questions and answers.
 **But 19 of 63 runs failed, for lateness, refusals or updates without an outcome, and so did 3 of 1,267 simulator seeds.** The aim was 10,000 seeds, and 13 scenarios were not run.

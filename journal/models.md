@@ -4,7 +4,7 @@
 
 Two outages in a row once made all seven wardens erase the zone, and hundreds of random rounds of faults had not found it. The
 warden was then [rewritten as a state machine](warden-machine.md), which passed its unit tests. We wanted to know what it does in
-the orders of events that nobody thinks of. [docs/models.md](../docs/models.md) says what the models cover.
+the orders of events that nobody thinks of. [models-in-full](models-in-full.md) says what the models cover.
 
 ## The choices
 

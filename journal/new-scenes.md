@@ -1,6 +1,6 @@
 # Scenes for rollovers, orders, holds and sync
 
-This was done by a model that wrote none of the product's code. [promises.md](../docs/promises.md) describes the check.
+This was done by a model that wrote none of the product's code. [the-check-in-full](the-check-in-full.md) describes the check.
 [The check before](stricter-check.md) had never run the second half of a rollover, a rescue after one, a change of the delays, foreign keys, mirrors in a rescue, or segments in a power cut.
 Roles, holds and `septet sync` were new.
 

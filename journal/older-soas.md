@@ -91,3 +91,19 @@ A guard that has lost its state folder counts as new, and may show a lower seria
 
 **Bug 428, fixed.** A run showed denials without an SOA at withdrawn sites, 141 in 9 s, once the lost sites were back. A site that had pledged for good counted as present, so too few seemed gone.
 It now counts as gone for this rule alone, and the same scene gave none. A hostile site gains nothing that silence would not give it.
+
+## Which SOA a denial has
+
+A denial (NXDOMAIN, or an empty answer) carries the zone's SOA. Without one, a validating BIND resolves no unsigned delegation, and PowerDNS Recursor rejects every denial.
+So each site uses the newest SOA whose serial equals its own number modulo the number of sites. That is usually up to six serials old, and no two sites show the same one.
+A client that takes only what three sites say alike therefore never sees the serial fall. **A client that compares sites must leave the SOA of a marked denial out of the comparison**,
+and a monitor should read the serial from a query for the SOA.
+
+| The site finds | A denial |
+|---|---|
+| Three or more sites absent or withdrawn | Has that older SOA |
+| Fewer absent, and it has only just started, as after a restart of all sites | Waits for the usual SOA, and gets SERVFAIL after 500 ms |
+| Fewer absent, and it has been serving, as when an outage ends | Waits too, and then has no SOA |
+| Fewer absent for over 3 s, as when five sites run and cannot sign | Has no SOA |
+
+A denial also has no SOA if the query has no EDNS, since it could not be marked, or if the site [has no such SOA](../docs/known-issues.md#queries-are-refused-in-an-outage). `septet status` names the sites whose denials lack it.

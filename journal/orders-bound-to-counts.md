@@ -54,3 +54,31 @@ Files that the programs of 0.2.0 had proposed and approved were submitted after 
 
 A tester who had not written this put 31 orders aside on real sites, with other spellings of names and types, lists, glue of locked names, keys, quotas, the brake, rollovers, foreign keys, operators and sites. None undid a newer one.
 Four were carried out after a newer order on a related subject, and left its effect in place: deleting a delegation's NS records after a `lock` or after new glue, and `move --to-nobody` after `set-records` at or below that name.
+
+## The subjects in full
+
+The sites count the orders that they have carried out on each *subject*. A proposal names those counts and the value that it replaces, which approvers see
+after "provided that". If either has changed by the time of submission, the order is refused and must be proposed again, even if the old value has come back.
+So submit an order before you propose the next one on the same subject. Orders on different subjects can await approval together.
+
+| Subject | Orders |
+|---|---|
+| A registrar's key | `add-registrar`, `change-key` |
+| A registrar's suspension | `suspend`, `reinstate` |
+| A registrar's role | `set-role` |
+| A registrar's limits, or the default ones | `set-quota` |
+| A name's owner | `move` |
+| A name's holds | `hold`, `release`. A `release` is also refused if an update has set or lifted a hold since. |
+| A name's lock | `lock`, `unlock`, and `move --to-nobody`, which ends a lock |
+| A name's reservation | `reserve`, `unreserve` |
+| An RRset | `set-records`. It is also refused after a `move` of its name, or of a name above it. |
+| A site | `replace-site`, `cancel-replacement`, `change-administrator` |
+| An operator | `change-operator` |
+| The zone's keys | `roll-key`, `retire-key`, `set-foreign-keys` |
+| The delays, the serial period, and the serial | `set-delays`, `set-serial-period` and `raise-serial`, each by itself |
+
+A `freeze` is bound to nothing, so that it can be kept ready for an emergency. A `thaw` ends only the freeze that was in force when it was proposed, or else the next one.
+`take-date-back` is bound to [how far the log had come](../docs/runbooks/wrong-date.md#take-a-wrong-date-back), and `raise-level` changes nothing.
+
+An order that release 0.2.0 or an earlier one has proposed has no counts, so `approve` and the sites refuse it, unless it is a `freeze`, a `take-date-back` or a `raise-level`.
+Propose it again. If it was decided before the upgrade, `submit` still tells that decision.

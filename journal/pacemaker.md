@@ -2,6 +2,8 @@
 
 Figures are from `septet-lab sim`, in virtual time, one run each. [view-timer](view-timer.md) has the reasons for the rules.
 
+This is the pacemaker for rotating leaders. [The stable leader](stable-leader.md) has since replaced most of its rules, and the bug below with them.
+
 ## The problem
 
 Ten files in `replica/src/consensus` decided when to give a view up. They shared a dozen locks, the voter reached into the back-off at four places, and a test of a timeout needed a runtime and a whole replica.

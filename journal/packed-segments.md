@@ -64,6 +64,6 @@ Keeping the leaves' hashes would end it, at 32 bytes a name. Four hashes for eac
 A check first unpacked each leaf twice, once for the layout and once for the hashes. It now hashes in the first pass. The gain was lost in the noise: 1.3 to 2.1 µs before, and 1.4 to 2.4 after.
 At that rate a start with 160 million names would take about 28 s on eight cores, which misses the target of 10.
 
-`state_bytes`, the checks for room on the disk, and the chunks of a transfer still count and carry unpacked leaves. Those must change before a site can hold 160 million names on 32 GB.
+`state_bytes`, the checks for room on the disk, and the chunks of a transfer still counted and carried unpacked leaves then. [That has changed since](streaming.md).
 
 A cluster of 0.2.0 with 400,000 delegations and seven mirrors was started with the new program. 25 s after it served, each of site 1's segments had been replaced, and they took 34 MB in place of 67.

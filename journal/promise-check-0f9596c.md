@@ -2,7 +2,7 @@
 
 [A later check](promise-check.md) has the present verdicts.
 
-[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) at commit 0f9596c, by someone who wrote none of Septet's code.
+[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../crates/check/promise-list.md) at commit 0f9596c, by someone who wrote none of Septet's code.
 It ran all of `check-all`, with its controls, and `power-cuts.py`, each once. The seeds were 9440400 to 9440453, but for the two that `check-all` fixes. **What came after 0f9596c was checked [only in part](#a-part-of-it-after-the-fixes).**
 
 **No verdict was wrong, and no honest site or guard gave a stale or forged answer. Saved updates were lost only in `rollback`, which restores all seven sites from copies.**

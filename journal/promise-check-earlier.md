@@ -2,7 +2,7 @@
 
 [A later check](promise-check.md) has the present verdicts. "Now" below means a829c26 and the commits just before it.
 
-[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) while the bugs of commit 91a8ce8 were being fixed, by someone who wrote none
+[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../crates/check/promise-list.md) while the bugs of commit 91a8ce8 were being fixed, by someone who wrote none
 of the fixes. Each run was made once, on a new seed, with the newest commit that had been built. So **no one commit was checked as a whole**, and what came after a829c26 was not checked at all.
 The verdicts rest on the runs from 5bca6d5 on, the commit with the Rules for serving, unless they name an earlier one: 40 runs, with 514,198 updates, 9,017,189 questions and 1,218 whole zones.
 

@@ -1,6 +1,6 @@
 # The promises, checked at level 9
 
-A model that wrote none of the code brought [the list](../docs/promise-list.md) up to date, recorded real processes under load and faults, and held each record against the list.
+A model that wrote none of the code brought [the list](../crates/check/promise-list.md) up to date, recorded real processes under load and faults, and held each record against the list.
 **No saved update was lost, no verdict was wrong, and no honest site, mirror or guard gave a stale or forged record.**
 
 ## The list

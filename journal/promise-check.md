@@ -1,6 +1,6 @@
 # The promises, checked again
 
-[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../docs/promise-list.md) at commit e6f5600, by someone who wrote none of Septet's code.
+[The check](../experiments/promise-check/README.md) was run against [the 77 promises](../crates/check/promise-list.md) at commit e6f5600, by someone who wrote none of Septet's code.
 It ran all of `check-all`, with its controls, `five-slow` and `power-cuts.py`, each once. The seeds were 9440600 to 9440659, but for the two that `check-all` fixes.
 The first cases of bugs 173, 238 and 270 were run again, and passed. **What came after e6f5600 was checked [only in part](#a-part-of-it-after-the-fixes).**
 Later series are in [runbook-scenes](runbook-scenes.md) and [stricter-check](stricter-check.md).

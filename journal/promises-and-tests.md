@@ -1,7 +1,7 @@
 # Which test stood for which promise
 
 This table was kept while [the independent check](independent-check.md) covered few of the promises, to find those that nothing tested.
-It was given up because it went out of date with each renamed test. [The list of promises](../docs/promise-list.md) took its place.
+It was given up because it went out of date with each renamed test. [The list of promises](../crates/check/promise-list.md) took its place.
 
 Read from the README, SECURITY.md and this folder. *Local* is `septet-check run`, *disasters*
 is the same with `--disasters`, *scenes* with `--scene`, and *machines* is the run on seven machines. Where this check says nothing, the last column names a test of the

@@ -1,6 +1,6 @@
 # A record after early fences
 
-A model that wrote none of Septet's code ran these checks, with [the recorder](../experiments/recorder), against [the list of promises](../docs/promise-list.md).
+A model that wrote none of Septet's code ran these checks, with [the recorder](../experiments/recorder), against [the list of promises](../crates/check/promise-list.md).
 They cover early fences, timekeepers, group commit, outcomes in pages, private proofs and the mirrors' subleases. Every run was made once.
 
 **No saved update was lost, no verdict was wrong, and no honest site, mirror or guard gave a wrong answer to a query or transfer. One command was wrong:** `septet log` could leave out saved changes and exit with 0.

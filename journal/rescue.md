@@ -67,3 +67,21 @@ does. That takes the place of the signatures that the estate's last blocks never
 
 Heights go on from the estate's, but the store and the transfer take height 0 to mean "no version yet". So
 a state's height stays 0 until the first block, whatever its progress says.
+
+## What a withdrawn site answers, in full
+
+`septet status` calls the site `withdrawn`. All its answers are marked as possibly out of date. It sends no signature that has expired by its machine's date.
+
+- It answers only while it reaches two other survivors that hold nothing which it lacks. So before step 2, one that has missed the last updates may refuse all queries. If fewer are left, [set `serve_stale`](../docs/runbooks/last-sites.md).
+- Before step 2, a site with an old or damaged disk, or with another history, does not count as one of those three. One without a witness counts only after [`site confirm-disk`](../docs/runbooks/last-sites.md#three-sites-refuse-after-a-reboot), even with `serve_stale`.
+- If it is restarted after it has [dealt](../docs/runbooks/refound.md#3-three-survivors-deal), or was down or paused for a minute, or cannot tell, it refuses all queries and does not count for the others. If no new cluster has served yet, `septet site confirm-disk` ends that. One whose `rescue/` is read-only at a restart refuses too, until that is mended.
+  **That also vouches for the disk. If it may be a snapshot or a backup, do step 2 first,** or the sites can deny saved updates.
+- If it has missed the publication of a new zone key, it refuses all names until step 4, since validators could reject its signatures. It still counts for the others.
+- If one of only three has missed a recovery and an update, guards can refuse until step 4. Try one before you skip that step.
+- It shows no serial until it has the estate's, which is after step 2 if its version lacks nothing, and otherwise after step 4. Until then a query for the SOA gets SERVFAIL, so monitor its DNSKEY instead.
+- Meanwhile its denials have [an older SOA](../docs/serving.md#denials-while-the-serial-is-in-doubt), which resolvers accept. If `septet status` says that they lack one, do steps 2 to 4 at once.
+  `serve_stale = true` also ends that, but may show a serial that has fallen.
+- It keeps asking the other sites, and [refuses what they prove stale](../docs/serving.md#stale-data), so leave the peer ports open. If they have renewed a later estate than its own, or its estate is damaged,
+  it refuses all queries until it has settled again. If you mean to give that later data up, set `serve_stale`. A restart makes it forget neither such a renewal nor a new cluster.
+- It gives secondaries neither transfers nor its SOA, so their copies expire. Take them out of the NS records until the new cluster serves.
+- If the lost sites come back before three have withdrawn, the cluster goes on, and the withdrawn sites refuse all queries. [Replace them](../docs/runbooks/replace-a-site.md).

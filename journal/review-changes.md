@@ -16,7 +16,7 @@ No way was found to break P1 to P4. Four faults bore on P5.
 | **The guard closed a silent line just as it began to rank it last.** Both took 1 s. | `sites_that_have_all_been_silent_are_still_asked` hung in 2 of 12 runs. Unchanged, it now passed 24 of 24 on two cores. | A line is closed after 1.5 s. |
 
 The first and the last had been seen by others, in the tests named. The first is a choice: on such a network an answer
-cannot be both fresh and within a lease and 200 ms. It is fresh, as before, and [the promises](../docs/promises.md) now say so.
+cannot be both fresh and within a lease and 200 ms. It is fresh, as before, and [the promises](the-check-in-full.md) now say so.
 
 With the mends, seeds 100 to 199 of the simulation pass, as do its fixed seeds and the tests of hostile leaders.
 

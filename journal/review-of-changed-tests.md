@@ -173,7 +173,7 @@ A reviewer who wrote none of them read what `d04560d`, `312fa98`, `41da3e3`, `19
 | `survivors_answer_every_query_while_their_replicas_are_restarted` | As strict. Only its comment changed. Both restarts now come when the recovery is overdue. |
 | `each_of_five_is_replaced_while_two_are_silent` | As strict. It only prints more. |
 | `what_a_replica_has_erased_is_gone_from_its_memory` | Stricter: it no longer passes over the first voting key. |
-| The warden's model | Stricter, by a promise, a lie, three mutants and the cold recovery of all sites. With that last, `--faults 2 --lockstep --backups` failed, in a case that [the models' page](../docs/models.md#the-warden) allows to be slow: the old mark and the old folders came from two backups, and the model excused only one. *Since mended.* |
+| The warden's model | Stricter, by a promise, a lie, three mutants and the cold recovery of all sites. With that last, `--faults 2 --lockstep --backups` failed, in a case that [the models' page](models-in-full.md#the-warden) allows to be slow: the old mark and the old folders came from two backups, and the model excused only one. *Since mended.* |
 
 `survivors_answer_every_query_while_their_replicas_are_restarted` failed in five of nine runs on busy cores. It asked for a name that was being updated as the outage began, which the Rules refuse while that update is in doubt.
 It now asks for a name that was sealed before, and still allows no refusal and no loss. In one of five runs that asked for both, the writer's name was refused 3,862 times and the sealed one never.
@@ -258,10 +258,10 @@ Their reviewer wrote none of them. It ran the first two scenes, and only read th
 
 | Test or checker | Verdict |
 |---|---|
-| `known_bug_22_with_one_percent_loss_…` | **Weaker than its reason required.** Seed 1 is late, so no other seed ran, and nothing short of 10 s bounded the delay. *Since mended: all ten seeds must have no marked answer, no unsaved update and no other violation, a median within 1.2 s and no update over 4 s. The 2 s are judged last.* Three of the ten are late, at up to 2.3 s. |
+| `with_one_percent_loss_…` | **Weaker than its reason required.** Seed 1 is late, so no other seed ran, and nothing short of 10 s bounded the delay. *Since mended: all ten seeds must have no marked answer, no unsaved update and no other violation, a median within 1.2 s and no update over 4 s. The 2 s are judged last.* Three of the ten are late, at up to 2.3 s. |
 | `updates_hidden_behind_a_forgery_…` | As strict on the outcome, in two runs where there was one. That an honest leader is benched now follows from the setup, since the fix of bug 142 prevents the framing. **The first run no longer had to show that it hid anything.** *Since mended.* The planted bug does not fail the second run, so what guards against it is the last plan in `plans/planted.txt`. |
 | `forged_and_endless_tickets_…` | As strict. The count of incarnations is still exact, each further recovery must succeed, and both hostile sites must still propose a decoy. The loop repeats the attack, and no assertion. A decoy may now fall on a lone recovery, and not on the overlapping ones. |
-| The warden's model, two backups | Narrower than the version before, and still wider than at 91a8ce8, by old folders and an old mark from two backups. It excuses only slowness, in the case that [the models' page](../docs/models.md#the-warden) names. |
+| The warden's model, two backups | Narrower than the version before, and still wider than at 91a8ce8, by old folders and an old mark from two backups. It excuses only slowness, in the case that [the models' page](models-in-full.md#the-warden) names. |
 | `a_stranger_gains_nothing_by_a_claim_…` | As the earlier review says: stricter at its end, and no longer requiring that a name can change at once. |
 | `no_answer_is_stale_with_stretched_leases` | Stricter by a mutant and by stretches that differ and change. No seed now has every lease at its longest from the start. |
 | `views_that_are_never_finalized_…` | Stricter: both limits are lower. |
@@ -463,7 +463,7 @@ A reviewer who wrote none of those changes read them, and the logs of the first 
 | Test | Verdict |
 |---|---|
 | `a_survivor_that_is_given_the_renewal_…` | The test was wrong. The server shows the serial one view before it drops its doubts, and no document promises both at once. The mend was looser: it passed over SERVFAIL for 5 s. *Since tightened: any serial shown must be the later one, the query for the name may not be lost, a refusal must be empty, and the answer must have the DS.* **It remains looser in time, by 1 s.** No document gives a bound, and nothing outside the server shows its second view but the answer itself. |
-| `three_survivors_renew_…`, the new cluster's first answer | Probably the test was wrong: a site's status does not promise that it has a lease at the next query. That is not proven, since the one failure, under overload, did not keep the reply. The mend was much looser: it passed over lost queries and any reply without the record, NXDOMAIN too, for 180 s. *Since tightened: each query must get a reply within 1 s, as at first, and that must be right or an empty SERVFAIL.* **It remains looser in time:** refusals may last the 5 s that [a site has after a fault](../docs/promises.md). |
+| `three_survivors_renew_…`, the new cluster's first answer | Probably the test was wrong: a site's status does not promise that it has a lease at the next query. That is not proven, since the one failure, under overload, did not keep the reply. The mend was much looser: it passed over lost queries and any reply without the record, NXDOMAIN too, for 180 s. *Since tightened: each query must get a reply within 1 s, as at first, and that must be right or an empty SERVFAIL.* **It remains looser in time:** refusals may last the 5 s that [a site has after a fault](the-check-in-full.md). |
 | `three_survivors_renew_…`, the wait for three sites to end | As strict, and the test was wrong. It watched another port than the command asks, and the command rightly refused while that was open. |
 | Three `an_order_to_erase_a_fork_…` | As strict in their assertions, and the test was wrong: its own `rm` raced with a rename. With `-f` it would no longer notice a wrong path. |
 | `the_pipe_of_a_dead_replica_…`, two waits | As strict. Both only set the scene, and the test still requires that the candidate has the dead replica's process id. |

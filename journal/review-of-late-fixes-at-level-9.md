@@ -9,6 +9,7 @@ The site needs only a genuine seal. A proof of changes may have 128 MiB, so `syn
 No wrong result follows, but the command can be killed before it asks an honest site. Release 0.2.0 has the same limit for the proof of changes.
 
 It was not fixed when this was written. Two cures are to hash the sorted entries before any node is built, or to give the branches a budget, as `Segment::decode` does.
+The first was taken later, since keys of the books may share long prefixes and so have no safe budget. A false excerpt of 3 MB had taken 213 MB. It now takes only its own bytes, and up to 3.3 hashes for each of them.
 
 ## Changed tests
 

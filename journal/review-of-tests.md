@@ -151,3 +151,18 @@ Two more tests failed at 76d6b2b.
   The candidate now takes two inodes and 8 MB while the share is lent, and all that is left once it has its ticket. We did not check that it still fails with a single share.
   Another reader found that version at least as strict, but true to its name only in part: a share has 16 MB or more, and the warden takes the rest back before it can be filled.
   The test should exhaust the share while it is lent. Until then, only a unit test shows that the reserve has more than one share.
+
+## A limit that left out the flushes
+
+Before release 0.3.0, `holders_that_hide_their_fences_cost_a_lease_and_a_delay` failed: its one seed took 749 ms, and the limit was 747. That seed had taken 741 at f784c946.
+We suspected the pacemaker, but only the random numbers had shifted. These are the slowest updates of seeds 1 to 150, with one second of load, since the attackers lose their leases within it:
+
+| Commit | Mean | Highest | Seeds at 747 ms or more |
+|---|--:|--:|--:|
+| f784c946 | 737.8 ms | 751 ms | 5 |
+| 6fc5fd87 | 737.7 ms | 748 ms | 1 |
+
+The log of the failing seed explains its 749 ms. The update just missed a block and waited 8 ms for the next, the three hops of ordering took 319 ms, and the lease and the last hop 422.
+Four delays and a lease with its 3% for drift are 719 ms. So the limit left 20 ms beside the gap, while a simulated flush takes up to 4 ms and a hop can wait for two.
+
+The test now plays five seeds, the old one among them. Each must keep to the sum of those terms, 759 ms, and four must keep to the old limit. The product did not change.

@@ -1,6 +1,6 @@
 # Every serial, and scenes from the runbooks
 
-At 9c93cd50 the [check](../docs/promises.md) passed on every new seed, while scripts that followed the runbooks found four wrong answers (bugs 370 to 373).
+At 9c93cd50 the [check](the-check-in-full.md) passed on every new seed, while scripts that followed the runbooks found four wrong answers (bugs 370 to 373).
 Each came from sites that returned at some step. The judge also skipped marked answers and the SOA of a denial, so it could not have judged [older SOAs](older-soas.md).
 Both changes here were made from the documents, by a model that wrote none of the product's code.
 

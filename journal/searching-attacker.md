@@ -159,6 +159,29 @@ for 300 s on 8 cores each, with seeds 301 to 312. They made 7,128 runs. All but 
 - At 100 ms, plans with `inflate` made honest leaders lose up to 10 views in a run. That did not lengthen the slowest update, and was not looked into.
 - The 865 ms of the idle cluster were not reached with these seeds. Nothing was changed to mend them.
 
+## Against a chair
+
+A [stable leader](stable-leader.md) can do more than waste a turn, so the search got more verbs. `dangle` leaves a block one vote short of its notarization, and gives that vote
+to one site at the last moment, or never. `omit`, `shun` and `drag` keep one update, one registrar or all updates waiting while blocks come on time. `abstain` and `complain` do what they say.
+A move can be tied to the `phase` of a handover, and to the views of a chair or a deputy.
+
+There was time for about 30 plans by hand and one search of 157 runs, which took 13 core-minutes. All were on the map with seed 1, before a failed chair lost its lease.
+**That is far too little to call any figure the worst.** No answer was marked, and no promise of safety was broken.
+
+| Hostile | What they do | Slowest update, ms |
+|---|---|--:|
+| The chair and its deputy | Fill the chair's room with a colluding registrar's updates, and abstain, so that it stays full | **3,984**, and 1,846 once a chair had to keep room for modest registrars |
+| The first two chairs | Censor, abstain, and hide their fences in every other lap | **2,148** |
+| The chair and its deputy | Censor, dangle blocks, and begin to hide their fences 1.2 s later | **2,104** |
+| The same, just after a handover that they have caused | Censor, withhold the deputy's block, and hide their fences | 1,980 |
+| The same | Keep every update waiting for 200 ms, and abstain, for 25 s | 1,328 |
+| Two that do not lead | Abstain, and hide their fences | 977 |
+
+- The first was found by reading the rule that excuses a chair without room. By hand it took 2,218 ms, and the search added the abstention.
+- A fence that is hidden from the start costs less than one that is hidden late, since a holder that is often late gets grants of no length.
+- In several plans an honest leader that followed a hostile one lost its view. That was not looked into.
+- Our first plans for sites that are all 50 ms apart did no harm at all. The first chair had failed while the sites started, so the gang never led. A test now checks that each of these verbs delays updates.
+
 ## What it cannot see, and what went wrong
 
 - Computing takes no simulated time, so floods and costly updates are left to the benchmarks.

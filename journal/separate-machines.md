@@ -1,6 +1,6 @@
 # The check on separate machines
 
-One machine cannot lose power or have seven clocks. So [the independent check](../docs/promises.md) was also run against seven,
+One machine cannot lose power or have seven clocks. So [the independent check](the-check-in-full.md) was also run against seven,
 again without reading the implementation. [Its page](independent-check.md) explains *gap*, *mark* and *late*.
 
 **At f29949c all three parts passed.** No round has found a break of P1, P2 or P3, or a saved update lost. But six of the eight

@@ -11,7 +11,7 @@ One machine of 32 cores left these open, since seven sites and their load need m
 4. What stops one site at 100 million names? That takes one machine with 64 GiB.
 5. Do mirrors' answers grow with their number, to 5 million a second? That takes a machine for each 400,000 or so.
 
-[docs/performance.md](../docs/performance.md#seven-machines) has the method, and the figures of [later runs](the-peak.md). Four clusters were used, for 141 core-hours. Every figure is from one run.
+[earlier-figures.md](earlier-figures.md#seven-machines) has the method, and the figures of [later runs](the-peak.md). Four clusters were used, for 141 core-hours. Every figure is from one run.
 
 ## The lab's part
 

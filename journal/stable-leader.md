@@ -1,7 +1,7 @@
 # A stable leader
 
-**It is not in the product.** It is a patch in [`experiments/stable-leader`](../experiments/stable-leader), whose README lists the tests that fail and the next steps.
-Files and tests that are named here are those of the patched tree. [An independent check](check-of-the-stable-leader.md) looked at an earlier state.
+One well-placed site, the chair, leads until it fails. This is how the product orders updates, and [rotating leaders](../experiments/rotating-leaders) are the design that lost.
+This file has the design as it was first built, and [an independent check](check-of-the-stable-leader.md) of that. [Keeping the seat](chair-keeps-its-seat.md) and [the chair under load](chair-under-load.md) have what changed before the release.
 
 Figures are from `septet-lab sim --seed 1 --measure`, in virtual time and in ms, one run each. The map is `deploy/world.csv`, with registrars in Washington.
 No figure here is from real processes.
@@ -13,7 +13,7 @@ Simplex already had stable leaders whose proposals run ahead. What it lacks is a
 
 ## The design
 
-The patched `docs/latency.md` has the rules. They replace turns, accusations, reputation, the throttle's pauses, and the detection of lagging and late voters.
+[`docs/latency.md`](../docs/latency.md) has the rules. They replace turns, accusations, reputation, the throttle's pauses, and the detection of lagging and late voters.
 
 - **Seats** (`ledger/src/seats.rs`) are fixed for an epoch. A failed term shows in the view of the next block, so no accusation is needed.
 - **One deadline for each update,** until it is final (`mempool/oversight.rs`). A second one for its proposal would catch only a careless censor sooner.
@@ -82,14 +82,11 @@ We then made the gap half a stall, since one query was refused beside two dead s
 
 - **Nullify ahead** ([its rules](nullify-ahead.md)) would save one delay for each hostile leader.
 - **Deadlines do not carry over a handover.** An honest chair's ending block can take three hops anyway, so that would save only a delay and the slack.
-- A benched chair returns only at a handover. A cluster without recoveries keeps its second chair.
-- A lost proposal is never sent again, so a restart of all sites usually costs the chair its term.
-- The status names the benched sites, and not the chair.
 - [Bug 233](bug-233-witness-of-a-step-withholds-its-vote.md) stays. Its rule protects expiry, and can go only once the log defines that.
 
 ## Tests that were ported
 
-Each keeps its trigger, with terms in place of turns. Those marked * have a limit that is wider than before.
+Each keeps its trigger, with terms in place of turns. Those marked * had a limit that was wider than before. [Keeping the seat](chair-keeps-its-seat.md#the-tests-that-had-become-weaker) says what came of each.
 
 | Test | Change |
 |---|---|

@@ -86,4 +86,31 @@ of 2 ms is a stall of 2 s.
 
 An unlisted guard cannot be told from a stranger who asks for proofs under TLS, so its share is a thousandth. A guard that needs
 more must be listed. A stranger can buy a long turn, such as an HTTP request for the metrics, for the capped charge.
-[SECURITY.md](../docs/undefended.md#delay-and-denial-of-service) has the rest.
+[The limits](../docs/limits.md#delay-and-denial-of-service) has the rest.
+
+## The shares in full
+
+A site shares what it has among *sources*: IPv4 addresses, and IPv6 /56 networks. These rules hold for DNS over TCP and TLS,
+and separately for HTTP.
+
+| What | Rule |
+|---|---|
+| Connections | DNS has 6,500 and HTTP 1,200, or fewer if the replica may open fewer than 10,000 files. A new one is never refused. It takes the place of the idlest connection of the source that has the most. One source may have 512, and one more for each founding registrar, or 128 for HTTP. |
+| | Up to 64 connections of a source are not counted if it is listed, or while they carry a registrar's undecided update or a zone transfer. |
+| CPU time | When the threads are busy, the source that has had the least of their time goes next. Every second turn is for listed sources, and for those that have lately brought a registrar's update. |
+| Waiting queries | Each connection has room for about 50 of its own, or 13,000 if it is listed, besides what all share. |
+
+So a stranger with 1,000 addresses cannot close any of a client's connections if it keeps five or fewer, and all clients
+together keep fewer than 1,500. An unlisted client is sure of a thousandth of the time of the four threads, which is enough to
+connect and for light use. **List the guards of busy resolvers in `priority_clients`**, and registrars that open many connections
+or send over UDP. List only hosts that you trust not to flood, and list them at every site.
+
+Updates over UDP have one thread. Each /24 or /48 has a turn at it, and every second turn is for listed addresses and those
+from which an update has been saved. A datagram's source can be forged, so **only TCP is safe from every flood**.
+
+The peer ports let in 32 connections a second from addresses that are neither a site's nor listed. Listing does not open the
+transfer ports, which give the zone only to [a site's own address or its gateway's](../docs/deploy.md#1-each-site-makes-its-keys). On the HTTP port the sites and `export_to`
+count as listed.
+
+With all connections in a stranger's hands, a replica needs about 630 MB more than usual. `septet-lab stranger` runs
+such floods, and [the journal](strangers.md) has the results.

@@ -1,6 +1,6 @@
 # A stricter judge, and the check of ticks, mirrors and segments
 
-This was done by a model that wrote none of the product's code. [promises.md](../docs/promises.md) describes the check.
+This was done by a model that wrote none of the product's code. [the-check-in-full](the-check-in-full.md) describes the check.
 
 ## Four gaps in the judge
 

@@ -118,7 +118,7 @@ Each figure links to its method. *One machine* has 32 cores without AVX-512 IFMA
 
 ## Promises that can still be broken
 
-The numbers are those of [the open bugs](../README.md#known-issues) and [the limits](../docs/limits.md), which give each case's exact conditions. [SECURITY.md](../SECURITY.md#the-promises) has the promises.
+The numbers are those of [the open bugs](../docs/known-issues.md) and [the limits](../docs/limits.md), which give each case's exact conditions. [SECURITY.md](../SECURITY.md#the-promises) has the promises.
 
 | Promise | What breaks it | Cases |
 |---|---|---|
@@ -147,7 +147,7 @@ The numbers are those of [the open bugs](../README.md#known-issues) and [the lim
 
 ## Runs that are recorded only here
 
-All were on machines like that of [docs/performance.md](../docs/performance.md).
+All were on machines like that of [the figures of 0.1.0](earlier-figures.md#the-manual-before-030).
 
 ### In turn with 9c93cd50
 
@@ -179,10 +179,10 @@ The ratio of the means is 90.2%. None of the probe's queries was refused.
 `cargo build --release --locked --bin septet --bin septet-lab` took 1,529 CPU-seconds and 366 s on the clock. That of `9c93cd50` ran beside it, and took 1,887 and 186.
 Alone, the released code took 1,389 and 322. The code has grown since [30% were gained](build-time.md).
 
-[updates]: ../docs/performance.md#updates
-[map]: ../docs/performance.md#between-continents
-[peak]: ../docs/performance.md#the-highest-rate-and-overload
-[seven]: ../docs/performance.md#seven-machines
-[full]: ../docs/performance.md#a-registrys-full-load
-[queries]: ../docs/performance.md#queries
+[updates]: earlier-figures.md#updates-1
+[map]: earlier-figures.md#between-continents
+[peak]: earlier-figures.md#the-highest-rate-and-overload
+[seven]: earlier-figures.md#seven-machines
+[full]: earlier-figures.md#a-registrys-full-load-2
+[queries]: earlier-figures.md#queries
 [two]: ../docs/limits.md#at-most-two-sites-are-faulty

@@ -9,7 +9,7 @@ One machine of 32 cores has neither, and there the map carries that rate.
 2. With the chosen changes, does the job hold at 20 million delegations? And do sites that return from a pause or a cut, or 1% of lost packets, make updates late when each site has cores of its own? That takes the same machines.
 3. The first machines had packets of 60,000 bytes, which hide the congestion window and make a loss rare. Do new links and ordinary faults hold with packets of 1,500 bytes? That takes the same machines, made anew, and a small zone.
 
-[docs/performance.md](../docs/performance.md#seven-machines) has the answers to the second. **The aim of 2 s is still missed.**
+[earlier-figures.md](earlier-figures.md#seven-machines) has the answers to the second. **The aim of 2 s is still missed.**
 
 ## The method
 

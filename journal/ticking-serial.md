@@ -76,3 +76,13 @@ The options were weighed by reasoning, and only the chosen ones were built.
 
 `sim --measure` begins after the founding's ticks. That moved its window, and the test for a period of 3 s went from 5.8% to 6.8% on the map, above its limit of 6%.
 The window was the cause: 12 s and the last updates' time hold four ticks or five. Seeds 2 to 4 gave 5.8 to 7.3% before this change and 5.2 to 7.2% after it, and 48 s gave 5.9% and 5.7%. The test now runs 48 s there, with the same seed and limit.
+
+## Details that the manual leaves out
+
+| Negative answers that wait over 5 ms | 25 ms between sites | `deploy/world.csv` |
+|---|--:|--:|
+| No period | 47% | 89% |
+| 3 s | 1.3% | 5.0% |
+| 30 s | Not measured | 0.4 to 0.7% |
+
+These are from `septet-lab bench` with 300 updates a second, on one busy machine.

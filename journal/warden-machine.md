@@ -63,3 +63,50 @@ just changed the pin would otherwise take the upgrade for done. Routine recoveri
 - An old replica that had crashed twice first got its sockets back only after 10 s of running. A candidate cannot acknowledge
   updates, so after a full disk that used up all of the 10 s within which updates must resume. It is now 3 s from its loading.
 - The first machine passed its unit tests, and the model checker found faults in it within minutes. [models](models.md) lists them.
+
+## The warden's measures in full
+
+A recovery needs five sites, like any update, and waits for them however long that takes. But an intruder in the old replica might hold it up on purpose, so the warden can take these measures:
+
+| Measure | Meaning |
+|---|---|
+| Send a *scout* | A confined process that reads no file watches whether the other sites seal new versions. It logs as `[0]`. |
+| *Suspend* the old replica | It stays down for a while, so that it cannot take memory, threads or disk. The candidate gets a share of the warden's [reserve on the disk](../docs/site.md#the-sandbox). |
+| *Park* a candidate | It is stopped, and keeps its files, since the cluster may still admit it. |
+
+A recovery is *overdue* when it has taken a period, or a quarter of one since the site's turn (1 to 10 minutes), plus [the time to load the zone](../docs/recovery.md#large-zones).
+**Until then, the warden takes no vote from a cluster that has none to spare.** It suspends the old replica only when five other sites show new seals.
+It restarts it only then, or when just four other sites have answered for 10 s and sealed nothing. An overdue recovery goes ahead regardless, since two hostile sites can look like two that are down.
+If they really are down, updates then wait twice in each period, for about one load of the zone. The last three sites of an outage refuse queries at each of their restarts, for one load and up to 3 s more.
+
+Each restart or suspension below first [waits for the site's turn](../docs/recovery.md#when-it-does-not-go-through).
+
+| What happens | What the warden does |
+|---|---|
+| There is no handover 20 s after the ticket, or 5 s if the old replica has ended as unfit | It restarts the old replica if the rule above allows, in case that is withholding its vote. The candidate answers meanwhile, and is then restarted too. |
+| The recovery is overdue | It does the same, and again after each period. The status shows `recovery-overdue`. If a process was still loading, the time doubles, up to eight periods, and a warm candidate gives way to a cold one. While five other sites seal, both are still restarted after each period, and a transfer goes on from its last checkpoint. |
+| It is overdue, although three other sites have shown new seals for 20 s | It starts a clean candidate, and suspends the old replica. It parks up to two candidates that have tickets, if the disk has room. It waits while there is [no room](../docs/recovery.md#when-it-does-not-go-through). |
+| That has happened three times while five other sites sealed | The old replica stays down, and so does a candidate that cannot be parked. Clean candidates go on. Both run again when the log stands still, or on `septet site start`. |
+| The scout hears fewer than five sites, and cannot tell whether the log moves | It pauses both processes for up to 1 s while the scout asks again, in case they are the cause. It does not while two other sites stand still, as in an outage. |
+| It is overdue, and the scout finds no local port or memory, or is silent for 15 s | It begins a *quarantine*: both processes stay down until a scout has seen the log move for 20 s or stand still for 5 s, and for 120 s at most. An outage or a cut never causes this. |
+| The site's next turn comes meanwhile | Another recovery follows this one at once. |
+| An operator asks for a cold recovery before a warm candidate has asked for its ticket | It begins a cold candidate instead. If that is overdue, no peer has a version and a candidate is parked, it reads the disk only to learn which incarnation is in force. |
+| A candidate fails before it has a ticket | It begins another, which is cold if the last one failed while reading the disk. After three it suspends the old replica. |
+| A candidate fails after that | It restarts the candidate. After ten failures, or if its secrets are lost, it parks it and begins another. |
+| A candidate finds no room on the disk | It suspends the old replica. The candidate *stands in*: it writes nothing, and answers from memory in an [outage](../docs/serving.md#outages). |
+| The cluster admits a parked candidate | It runs that one again. If the recovery is overdue, it also begins that one's successor. |
+
+A suspended replica returns as soon as the candidate fails, or the scout has seen no new seal for 5 s. Otherwise it returns 5 s after the candidate has loaded the zone or got its ticket.
+The warden allows a quarter of a period (15 to 150 s) for the loading, more for a large zone, and only 5 s for a transfer that is too slow to end in time.
+It then takes back what is left of the reserve, and suspends again only when the recovery is overdue, or up to three times for a candidate that has thereby lost its room. While a candidate loads during a suspension, the site answers SERVFAIL. Outside an outage, so it does during any restart or suspension if the candidate has no ticket.
+
+One cause, such as an outage or full disks, can hold up all sites' recoveries at once. So a warden restarts or suspends a replica that has loaded the zone only while its scout sees room for that:
+
+| | There is no room while |
+|---|---|
+| In an outage | Only two other replicas run, or fewer, and those that are away for their recoveries would make three. Or two have gone in the last 5 s. |
+| Otherwise | Two other sites show that their replicas are down, and at least one of them for its recovery. A refused connection shows that, and silence does not. |
+
+There must be room for 3 s without a break at site 1, and for 1.5 s longer at each next site. For the last 3 s the replica shows itself to the other scouts as gone already, so two wardens cannot take the same room.
+
+An overdue restart waits for room for at most a quarter of a period (at least a minute), plus [the time to load the zone](../docs/recovery.md#large-zones). An intruder can cause that wait only beside two other faults.

@@ -1,4 +1,4 @@
-//! An independent check of Septet's promises, as listed in `docs/promises.md`.
+//! An independent check of Septet's promises, as listed in `promise-list.md`.
 //!
 //! It was written from the documents, without reading or linking the implementation. Its three
 //! parts meet only in files, so that each can run without the others:

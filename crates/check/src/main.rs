@@ -27,7 +27,7 @@ enum Command {
         /// What `record` wrote
         #[arg(long, value_name = "FILE")]
         history: PathBuf,
-        /// One fault a line, as docs/promises.md describes [default: there were none]
+        /// One fault a line, as crates/check/README.md describes [default: there were none]
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
         #[command(flatten)]

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::faults::disasters::{self, Disaster};
@@ -115,14 +116,17 @@ pub fn run(options: &Options) -> Result<Report> {
     up.args(lifetime.map(|it| format!("--signature-lifetime={it}")));
     up.args(options.hostile.iter().flat_map(|site| ["--hostile", site]));
     let mut services = vec![Service::start(&mut up, &dir.join("up.log"))?];
-    let settings =
-        Settings { serial_period_ms: serial_period_in(&cluster_dir)?, ..options.settings };
+    let genesis: Value = serde_json::from_slice(&fs::read(cluster_dir.join("genesis.json"))?)?;
+    // The one that was asked for, or the default for the cluster's delays.
+    let serial_period_ms = serde_json::from_value(genesis["serial_period_ms"].clone())?;
+    let settings = Settings { serial_period_ms, ..options.settings };
+    let delay_ms = longest_delay_ms(&genesis).context("genesis.json has no delays")?;
     let mut machines = None;
     if options.disasters.is_some() {
         // `up` has only founded the cluster.
         services.clear();
         let started = Machines::start(&cluster_dir, &binaries.join("septet"), &options.refresh)?;
-        disasters::wait_until_whole(machines.insert(started))?;
+        machines.insert(started).wait_until_whole()?;
     }
     let mut stage = None;
     if scene.is_some() {
@@ -184,7 +188,7 @@ pub fn run(options: &Options) -> Result<Report> {
     drop((services, machines, stage));
 
     let (history, faults) = (History::read(&recording.history)?, faults::read(&injecting.faults)?);
-    let terms = Terms { hostile, scene: scene.is_some(), settings, ..Terms::default() };
+    let terms = Terms { hostile, scene: scene.is_some(), settings, delay_ms, ..Terms::default() };
     let mut report = judge::judge(&history, &faults, &terms)?;
     if let Err(error) = injected {
         report.violate(judge::Check::Evidence, || format!("the schedule broke off {error:#}"));
@@ -192,11 +196,12 @@ pub fn run(options: &Options) -> Result<Report> {
     Ok(report)
 }
 
-/// The one that was asked for, or the default for the cluster's delays.
-fn serial_period_in(cluster_dir: &Path) -> Result<Option<u32>> {
-    let genesis = fs::read(cluster_dir.join("genesis.json"))?;
-    let genesis: serde_json::Value = serde_json::from_slice(&genesis)?;
-    Ok(serde_json::from_value(genesis["serial_period_ms"].clone())?)
+/// One way.
+fn longest_delay_ms(genesis: &Value) -> Option<u32> {
+    let delays = &genesis["settings"]["delays"];
+    let rows = delays["round_trips_ms"].as_array().into_iter().flatten();
+    let round_trips = rows.filter_map(Value::as_array).flatten().filter_map(Value::as_u64);
+    delays["one_way_ms"].as_u64().or(round_trips.max().map(|ms| ms / 2))?.try_into().ok()
 }
 
 /// As two operators do.
@@ -283,6 +288,13 @@ mod tests {
         stream.read_exact(&mut reply).unwrap();
         let (id, rcode, answers) = (&reply[2..4], reply[5] & 15, reply[9]);
         assert_eq!((id, rcode, answers), (&QUESTION[2..4], 0, 1), "{stream:?} after {written}");
+    }
+
+    #[test]
+    fn the_longest_delay_is_read_from_either_form_of_the_table() {
+        let of = |delays| longest_delay_ms(&serde_json::json!({"settings": {"delays": delays}}));
+        assert_eq!(of(serde_json::json!({"one_way_ms": 25})), Some(25));
+        assert_eq!(of(serde_json::json!({"round_trips_ms": [[0, 328], [328, 0]]})), Some(164));
     }
 
     /// The recorder writes at once, so a run hardly ever shows a server such a connection.

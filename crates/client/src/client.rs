@@ -2,6 +2,7 @@
 
 use crate::{
     Cluster, Outcome, Receipt, SignedUpdate,
+    channel::channel,
     congestion::{BySigner, Congestion, Permit},
     link::{Backoff, Link, ReplyTo},
     tally::{Reply, Tally},
@@ -20,10 +21,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep, sleep_until, timeout_at},
-};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// A replica that cannot order an update says SERVFAIL sooner than this.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
@@ -146,10 +144,11 @@ impl Client {
             permit = timeout_at(deadline, congestion.permit(deadline)) => permit,
         };
         let Ok(permit) = permit else { return unknown(BUSY) };
-        let mut tally = Tally::new(trust, update);
+        let (mut tally, sent_at) = (Tally::new(trust, update), Instant::now());
         // Thousands may wait for a permit, and need no memory for this yet.
         let settled =
             Box::pin(self.ask_until(deadline, update, (&congestion, permit), &mut tally)).await;
+        congestion.note_end(sent_at.elapsed());
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
         let room = settled.as_ref().and_then(|it| it.1.as_ref()?.room());
         place.into_iter().for_each(|place| place.leave_with(is_known, room));
@@ -167,7 +166,7 @@ impl Client {
     ) -> Option<(Outcome, Option<Receipt>)> {
         let start = Some(Instant::now()).filter(|now| *now < deadline)?;
         // It holds one reply for each site at most.
-        let (sender, mut replies) = mpsc::unbounded_channel();
+        let (sender, mut replies) = channel();
         let send = |to: usize| self.links[to].1.send(update, ReplyTo::new(to, sender.clone()));
         (0..self.links.len()).for_each(send);
 
@@ -180,7 +179,7 @@ impl Client {
         loop {
             tokio::select! {
                 biased;
-                Some((from, frame)) = replies.recv() => {
+                (from, frame) = replies.receive() => {
                     let reply = frame.and_then(|frame| Reply::parse(&frame));
                     let is_signed = reply.as_ref().is_some_and(Reply::is_signed);
                     let is_busy = reply.as_ref().map(Reply::is_busy);

@@ -5,20 +5,21 @@
 
 use crate::{Cluster, ReplicaEntry, current::Present, http, status};
 use borsh::BorshDeserialize;
-use septet_ledger::{Account, PausesProof, SealedPauses, undelegated};
+use rayon::prelude::*;
+use septet_ledger::{Account, PausesProof, Rights, RightsProof, SealedPauses, undelegated};
 use septet_zone::{
     Leaf, Name, Owner, Revision, Seal, Snapshot, ZoneKey,
     key::DnskeyError,
     marks::Marked,
     proof::ProvenLeaf,
     seal,
-    trie::{Download, DownloadError, Excerpt, Hash, Summary},
+    trie::{Download, DownloadError, Excerpt, Hash, Prefix, Summary},
     undelegated::Undelegated,
 };
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashSet},
-    io::{self, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     time::{Duration, Instant},
 };
 
@@ -36,6 +37,8 @@ const HELD: Duration = Duration::from_secs(1);
 const MAX_ACCOUNTS_BYTES: u64 = 64 << 20;
 /// Room for some six million held names, or five times as many that are locked or reserved.
 const MAX_UNDELEGATED_BYTES: u64 = 2 << 30;
+/// What one thread reads at a time.
+const PART_LEAVES: usize = 1 << 14;
 
 pub use septet_ledger::update::REGISTRY_AS_OWNER;
 
@@ -63,6 +66,9 @@ pub struct Fetched {
     pub undelegated: Vec<Undelegated>,
     /// The same for the names that are held, locked or reserved.
     pub marked: Vec<Marked>,
+    /// With [`Wanted::owners`], the registrars in the order of their admission, and their rights.
+    /// Sites of release 0.2.0 and earlier do not send those.
+    pub keys: Option<(Vec<Account>, Rights)>,
 }
 
 impl Fetched {
@@ -71,10 +77,11 @@ impl Fetched {
         let (books, proof) = (state.books.root(), undelegated::prove(&state.books));
         let mut registrars = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
         let accounts = Account::all_proven_by(&state.prove_accounts(), &books)?;
+        let keys = Some(proven_keys(&accounts, &RightsProof::of(&state.books), &books)?);
         registrars.extend(accounts.into_iter().map(|it| (it.owner, it.registrar.name)));
         let undelegated = undelegated::proven_by(&proof, &books)?;
         let (marked, signers) = (undelegated::marked_by(&proof, &books)?, BTreeMap::new());
-        Some(Self { snapshot, is_fresh: false, registrars, signers, undelegated, marked })
+        Some(Self { snapshot, is_fresh: false, registrars, signers, undelegated, marked, keys })
     }
 
     /// Writes the owners file: lines of `name registrar`.
@@ -82,6 +89,15 @@ impl Fetched {
         let name_of = |owner| self.registrars[&owner].as_str();
         septet_zone::export_owners(&self.snapshot, &self.undelegated, &self.marked, name_of, out)
     }
+}
+
+fn proven_keys(
+    accounts: &[Account],
+    proof: &RightsProof,
+    books_root: &Hash,
+) -> Option<(Vec<Account>, Rights)> {
+    let by_number = BTreeMap::from_iter(accounts.iter().map(|it| (it.owner, it.clone())));
+    Some((by_number.into_values().collect(), proof.verify(books_root, accounts)?))
 }
 
 /// What [`fetch`] is to bring. By default that is a zone which its serial names.
@@ -123,6 +139,8 @@ enum Failure {
     Image(#[from] DownloadError),
     #[error("it does not prove who owns each delegation")]
     NoOwners,
+    #[error("it does not prove the registrars' roles and limits")]
+    NoRights,
     #[error("its seal is old, of height {0}")]
     Behind(u64),
     #[error("it has another history than the sites that serve: see docs/runbooks/rollback.md")]
@@ -156,8 +174,17 @@ pub fn fetch(
     wanted: Wanted,
     progress: impl FnMut(f64) + Send + 'static,
 ) -> Result<Fetched, ExportError> {
+    fetch_into(cluster, wanted, Download::with_progress(progress))
+}
+
+/// The same with a `download` of the caller's, such as one that keeps the zone in files.
+pub fn fetch_into(
+    cluster: &Cluster,
+    wanted: Wanted,
+    download: Download,
+) -> Result<Fetched, ExportError> {
     let key = cluster.zone_key()?;
-    Ok(fetch_since(cluster, Present::ask(cluster, key).as_ref(), 0, wanted, progress)?.0)
+    Ok(fetch_since(cluster, Present::ask(cluster, key).as_ref(), 0, wanted, download)?.0)
 }
 
 /// As [`fetch`], of a version that is current by `present`, and at `least_height` or above, if one can
@@ -167,7 +194,7 @@ pub(crate) fn fetch_since(
     present: Option<&Present>,
     least_height: u64,
     wanted: Wanted,
-    progress: impl FnMut(f64) + Send + 'static,
+    download: Download,
 ) -> Result<Traced, ExportError> {
     let fetcher = Fetcher {
         origin: &cluster.origin,
@@ -178,7 +205,7 @@ pub(crate) fn fetch_since(
         wants_exact: !wanted.at_once,
         path: if wanted.at_once { "/newest-zone" } else { "/zone" },
         tick_wait: Duration::ZERO,
-        download: Download::with_progress(progress),
+        download,
         revisions: HashSet::new(),
     };
     fetcher.newest(cluster, least_height)
@@ -234,6 +261,9 @@ impl Fetcher<'_> {
                     Ok(fetched) => return Ok(fetched),
                     Err(Failure::Behind(height)) => last_resort = last_resort.max(Some(height)),
                     Err(Failure::NotExact) => inexact += 1,
+                    Err(Failure::Image(DownloadError::Keep(error))) => {
+                        return Err(ExportError::Write(error));
+                    }
                     Err(failure) => {
                         let failure =
                             format!("site {} at {}: {failure}", replica.id, replica.http_address());
@@ -264,7 +294,7 @@ impl Fetcher<'_> {
         &self,
         replica: &ReplicaEntry,
         turn: Duration,
-    ) -> Result<(impl Read + use<>, Option<PausesProof>), ureq::Error> {
+    ) -> Result<(impl BufRead + use<>, Option<PausesProof>), ureq::Error> {
         let agent = http::patient_agent(turn, self.tick_wait);
         let url = http::url(replica, self.path);
         let is_brief = self.revisions.len() <= 1 && turn == FIRST_TURN;
@@ -314,29 +344,37 @@ impl Fetcher<'_> {
 
         let mut names = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
         let (mut undelegated, mut marked) = (Vec::new(), Vec::new());
-        let mut signers = BTreeMap::new();
+        let (mut signers, mut keys) = (BTreeMap::new(), None);
         if self.wants_owners {
             let mut body = body.take(MAX_ACCOUNTS_BYTES);
             let entries = Vec::<ProvenLeaf>::deserialize_reader(&mut body)?;
-            for account in Account::all_proven_by(&entries, &books).ok_or(Failure::NoOwners)? {
+            let accounts = Account::all_proven_by(&entries, &books).ok_or(Failure::NoOwners)?;
+            for account in &accounts {
                 signers.extend(account.registrar.sig0_name.parse().map(|it| (it, account.owner)));
-                names.insert(account.owner, account.registrar.name);
+                names.insert(account.owner, account.registrar.name.clone());
             }
             body.set_limit(MAX_UNDELEGATED_BYTES);
             let proof = Excerpt::deserialize_reader(&mut body)?;
             undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
             marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
-            let owners = zone.iter().map(|(_, leaf)| Leaf::new(leaf).owner());
-            if owners
-                .chain(undelegated.iter().map(|it| it.owner))
-                .any(|it| !names.contains_key(&it))
+            body.set_limit(MAX_ACCOUNTS_BYTES);
+            // Rule: a zone with a salt is at level 9, which no site of an earlier release can serve.
+            if zone.salt().is_some() || !body.fill_buf()?.is_empty() {
+                let proof = RightsProof::deserialize_reader(&mut body)?;
+                keys = Some(proven_keys(&accounts, &proof, &books).ok_or(Failure::NoRights)?);
+            }
+            let is_known = |owner| names.contains_key(&owner);
+            let all_known =
+                |part: Prefix| zone.scan(part).all(|it| is_known(Leaf::new(&it.1).owner()));
+            if !(zone.parts(PART_LEAVES).into_par_iter().all(all_known)
+                && undelegated.iter().all(|it| is_known(it.owner)))
             {
                 return Err(Failure::NoOwners);
             }
         }
         let snapshot = Snapshot::new(self.origin.clone(), self.key, zone, seal);
         Ok((
-            Fetched { snapshot, is_fresh, registrars: names, signers, undelegated, marked },
+            Fetched { snapshot, is_fresh, registrars: names, signers, undelegated, marked, keys },
             history,
         ))
     }

@@ -28,6 +28,7 @@
 //! ```
 
 mod changes;
+mod channel;
 mod client;
 mod cluster;
 mod congestion;
@@ -38,8 +39,10 @@ pub mod guard;
 mod http;
 mod key;
 mod link;
+mod names;
 pub mod operators;
 mod pipeline;
+pub mod primary;
 mod receipt;
 mod rollback;
 pub mod salvage;
@@ -59,9 +62,11 @@ pub use cluster::{Cluster, MirrorEntry, RegistrarEntry, ReplicaEntry};
 pub use current::current_status;
 pub use export::{
     ExportError, Exported, Fetched, REGISTRY_AS_OWNER, Wanted, export, export_with_owners, fetch,
+    fetch_into,
 };
 pub use http::{seals, status, status_of};
 pub use key::RegistrarKey;
+pub use names::NameReader;
 pub use pipeline::{Finished, Pipeline};
 pub use receipt::{InvalidReceipt, Receipt};
 pub use rollback::{Rollback, RollbackDetector};

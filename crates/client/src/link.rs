@@ -8,30 +8,33 @@
 //! A machine that loses power closes nothing. An update may take seconds, so a replica that is
 //! silent is *pinged* with a query that never waits, and one that stays silent is dialled again.
 
-use crate::SignedUpdate;
+use crate::{
+    SignedUpdate,
+    channel::{Receiver, Sender, channel},
+};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use foldhash::fast::RandomState;
 use std::{
-    collections::HashMap,
-    convert::Infallible,
+    collections::{HashMap, hash_map::Entry},
+    future::poll_fn,
     io::{self, ErrorKind},
     net::SocketAddr,
-    sync::{Mutex, MutexGuard, PoisonError},
+    pin::{Pin, pin},
+    task::{Context, Poll},
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWrite},
     net::TcpStream,
-    sync::{Notify, mpsc},
     task::AbortHandle,
-    time::{Instant, sleep, timeout},
+    time::{Instant, Sleep, sleep, sleep_until, timeout},
 };
 
 /// Updates that wait for the connection. More are sent again after a pause.
 const MAX_QUEUED: usize = 16 * 1024;
 /// Updates sent on one connection and not yet answered.
 const MAX_IN_FLIGHT: usize = 16 * 1024;
-const MAX_PER_WRITE: usize = 64;
+const MAX_PER_WRITE: usize = 128;
 /// Room made for each read: a few replies, or a hundred once a read has filled it.
 const READ_BYTES: [usize; 2] = [4 << 10, 64 << 10];
 /// The bits of a message's third byte that hold QR and the opcode, and their values in replies.
@@ -41,6 +44,9 @@ const REPLY_TO_UPDATE: u8 = 0xa8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica that owes a reply is pinged after so much silence, and has twice as long to answer.
 const MIN_PING_GAP: Duration = Duration::from_millis(500);
+/// A site whose last update took longer than that is short of time, and a ping costs it half as much as an
+/// update. So the first ping then waits for twice the time of that update, up to this.
+const MAX_FIRST_GAP: Duration = Duration::from_secs(3);
 /// A client that is more patient than usual is so with pings too.
 const PINGS_PER_PATIENCE: u32 = 30;
 /// A query with no question, behind its length. Any reply will do.
@@ -48,7 +54,7 @@ const PING: [u8; 14] = [0, 12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 /// The handle of the task that keeps the connection.
 pub(crate) struct Link {
-    queue: mpsc::Sender<Job>,
+    jobs: Sender<Job>,
     task: AbortHandle,
 }
 
@@ -64,12 +70,12 @@ type Delivery = (usize, Option<Bytes>);
 /// Where a reply goes. It makes its one delivery when it is dropped, with a reply or without.
 pub(crate) struct ReplyTo {
     place: usize,
-    sender: mpsc::UnboundedSender<Delivery>,
+    sender: Sender<Delivery>,
     frame: Option<Bytes>,
 }
 
 impl ReplyTo {
-    pub fn new(place: usize, sender: mpsc::UnboundedSender<Delivery>) -> Self {
+    pub fn new(place: usize, sender: Sender<Delivery>) -> Self {
         Self { place, sender, frame: None }
     }
 
@@ -85,22 +91,22 @@ impl ReplyTo {
 
 impl Drop for ReplyTo {
     fn drop(&mut self) {
-        let _nobody_waits = self.sender.send((self.place, self.frame.take()));
+        self.sender.send((self.place, self.frame.take()), usize::MAX);
     }
 }
 
 impl Link {
     /// A connection is given up when a reply is missing for as long as `patience`.
     pub fn spawn(address: SocketAddr, patience: Duration) -> Self {
-        let (queue, jobs) = mpsc::channel(MAX_QUEUED);
-        let task = tokio::spawn(run(address, patience, jobs)).abort_handle();
-        Self { queue, task }
+        let (jobs, receiver) = channel();
+        let task = tokio::spawn(run(address, patience, receiver)).abort_handle();
+        Self { jobs, task }
     }
 
     /// Sends the update once. There is no reply if it cannot be sent just now, or the connection ends.
     pub fn send(&self, update: &SignedUpdate, reply: ReplyTo) {
         let job = Job { message_id: update.message_id, bytes: update.sent.clone(), reply };
-        let _dropped_if_full = self.queue.try_send(job);
+        self.jobs.send(job, MAX_QUEUED);
     }
 }
 
@@ -126,16 +132,35 @@ impl Backoff {
     }
 }
 
-async fn run(address: SocketAddr, patience: Duration, mut jobs: mpsc::Receiver<Job>) {
+async fn run(address: SocketAddr, patience: Duration, mut jobs: Receiver<Job>) {
     let mut backoff = Backoff::default();
-    while let Some(first) = jobs.recv().await {
+    loop {
+        let first = jobs.receive().await;
         if first.reply.is_closed() {
             continue;
         }
-        let connection = Connection::default();
-        let Err(error) = connection.serve(address, patience, first, &mut jobs).await;
+        let (dialled, mut ever_answered) = (Instant::now(), false);
+        let error = match connect(address).await {
+            Ok(stream) => {
+                let ping_gap = MIN_PING_GAP.max(patience / PINGS_PER_PATIENCE) + dialled.elapsed();
+                let (mut connection, mut alarm) =
+                    (Connection::new(stream, ping_gap, patience), pin!(None));
+                connection.admit(first, Instant::now());
+                let error = poll_fn(|context| {
+                    let error = connection.serve(context, &mut jobs, alarm.as_mut()).err();
+                    error.map_or(Poll::Pending, Poll::Ready)
+                })
+                .await;
+                ever_answered = connection.ever_answered;
+                error
+            }
+            Err(error) => {
+                drop(first);
+                error
+            }
+        };
         tracing::debug!(%address, %error, "no connection to the replica");
-        if connection.end() {
+        if ever_answered {
             backoff = Backoff::default();
         } else {
             backoff.wait().await;
@@ -143,163 +168,200 @@ async fn run(address: SocketAddr, patience: Duration, mut jobs: mpsc::Receiver<J
     }
 }
 
-#[derive(Default)]
-struct Connection {
-    in_flight: Mutex<InFlight>,
-    wants_ping: Notify,
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    stream.set_nodelay(true).map(|()| stream)
 }
 
-#[derive(Default)]
-struct InFlight {
-    by_id: HashMap<u16, (Instant, ReplyTo)>,
+/// Dropping it fails all that is in flight.
+struct Connection {
+    stream: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+    /// Each with the time when it was sent.
+    in_flight: HashMap<u16, (Instant, ReplyTo), RandomState>,
     ever_answered: bool,
-    /// Since when something has been owed, and nothing heard.
-    silent_since: Option<Instant>,
     /// Pings that have not been answered.
     pings: usize,
+    ping_gap: Duration,
+    /// The same for the first gap of a silence.
+    first_gap: Duration,
+    /// How many such gaps have passed since the replica was last heard, and when the next one ends. They
+    /// are counted one by one, so that a pause of our own is not taken for the replica's silence.
+    silence: (u8, Instant),
+    patience: Duration,
+    /// No reply is overdue before this time.
+    patient_until: Instant,
 }
 
-impl InFlight {
-    fn note_life(&mut self) {
-        self.silent_since = (!self.by_id.is_empty()).then(Instant::now);
+impl Connection {
+    fn new(stream: TcpStream, ping_gap: Duration, patience: Duration) -> Self {
+        let ((input, output, in_flight, ever_answered, pings), now) =
+            (Default::default(), Instant::now());
+        let (silence, patient_until) = ((0, now), now);
+        Self {
+            stream,
+            input,
+            output,
+            in_flight,
+            ever_answered,
+            pings,
+            ping_gap,
+            first_gap: ping_gap,
+            silence,
+            patience,
+            patient_until,
+        }
+    }
+
+    /// Does all that needs no waiting. The `alarm` is set only while a reply is owed, since a gateway has
+    /// thousands of idle links.
+    fn serve(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Receiver<Job>,
+        mut alarm: Pin<&mut Option<Sleep>>,
+    ) -> io::Result<()> {
+        self.receive(context)?;
+        loop {
+            self.send(context, jobs)?;
+            if self.in_flight.is_empty() {
+                alarm.set(None);
+                return Ok(());
+            }
+            if alarm.is_none() {
+                alarm.set(Some(sleep_until(self.silence.1.min(self.patient_until))));
+            }
+            if alarm.as_mut().as_pin_mut().is_some_and(|it| it.poll(context).is_pending()) {
+                return Ok(());
+            }
+            alarm.set(None);
+            self.check_times(Instant::now())?;
+        }
+    }
+
+    fn send(&mut self, context: &mut Context, jobs: &mut Receiver<Job>) -> io::Result<()> {
+        loop {
+            while !self.output.is_empty() {
+                let Poll::Ready(written) =
+                    Pin::new(&mut self.stream).poll_write(context, &self.output)
+                else {
+                    return Ok(());
+                };
+                self.output.advance(written?);
+            }
+            self.output = BytesMut::new();
+            let mut waiting =
+                std::iter::from_fn(|| jobs.try_receive(context)).take(MAX_PER_WRITE).peekable();
+            let Some(now) = waiting.peek().map(|_| Instant::now()) else { return Ok(()) };
+            waiting.for_each(|job| self.admit(job, now));
+        }
+    }
+
+    /// Frames a job, if it can be sent now. Otherwise its sender will try again.
+    fn admit(&mut self, Job { message_id, bytes, reply }: Job, now: Instant) {
+        if self.in_flight.is_empty() {
+            (self.silence, self.patient_until) = ((0, now + self.first_gap), now + self.patience);
+        }
+        if self.in_flight.len() < MAX_IN_FLIGHT
+            && !reply.is_closed()
+            && let Entry::Vacant(free) = self.in_flight.entry(message_id)
+        {
+            free.insert((now, reply));
+            self.output.reserve(2 + bytes.len());
+            self.output.put_u16(bytes.len() as u16);
+            self.output.put_slice(&bytes);
+        }
+    }
+
+    fn receive(&mut self, context: &mut Context) -> io::Result<()> {
+        let mut was_full = false;
+        while self.stream.poll_read_ready(context)?.is_ready() {
+            let mut input = std::mem::take(&mut self.input);
+            input.reserve(READ_BYTES[usize::from(was_full)]);
+            let read = pin!(self.stream.read_buf(&mut input)).poll(context)?;
+            if read == Poll::Ready(0) {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            was_full = input.len() == input.capacity();
+            while let Some((length, rest)) = input.split_first_chunk()
+                && let Some(frame) = rest.get(..u16::from_be_bytes(*length).into())
+            {
+                self.take(frame).map_err(|it| io::Error::new(ErrorKind::InvalidData, it))?;
+                input.advance(2 + frame.len());
+            }
+            // The next link that reads then gets this memory, which is in the cache.
+            if !input.is_empty() {
+                self.input = input;
+            }
+            if read.is_pending() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Hands a reply on by its header alone.
     fn take(&mut self, frame: &[u8]) -> Result<(), &'static str> {
         let [high, low, flags, ..] = *frame else { return Err("a malformed reply") };
+        let now = Instant::now();
         match flags & KIND {
             REPLY_TO_QUERY if self.pings > 0 => self.pings -= 1,
             REPLY_TO_UPDATE => {
-                let sent = self.by_id.remove(&u16::from_be_bytes([high, low]));
-                sent.ok_or("a reply to no update")?.1.deliver(frame);
+                let sent = self.in_flight.remove(&u16::from_be_bytes([high, low]));
+                let (sent_at, reply) = sent.ok_or("a reply to no update")?;
+                reply.deliver(frame);
+                let slow = Some(now - sent_at).filter(|took| *took > self.ping_gap);
+                self.first_gap = slow
+                    .map_or(self.ping_gap, |took| (2 * took).min(MAX_FIRST_GAP).max(self.ping_gap));
                 self.ever_answered = true;
             }
             _ => return Err("a malformed reply"),
         }
-        self.note_life();
+        self.silence = (0, now + self.first_gap);
+        Ok(())
+    }
+
+    fn check_times(&mut self, now: Instant) -> io::Result<()> {
+        if self.silence.1 <= now {
+            self.silence = (self.silence.0 + 1, now + self.ping_gap);
+            match self.silence.0 {
+                1 => {
+                    self.pings += 1;
+                    self.output.put_slice(&PING);
+                }
+                2 => {}
+                _ => return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer a ping")),
+            }
+        }
+        if self.patient_until <= now {
+            let oldest = self.in_flight.values().map(|(sent, _)| *sent).min().unwrap_or(now);
+            if oldest + self.patience <= now {
+                return Err(io::Error::new(ErrorKind::TimedOut, "a reply is overdue"));
+            }
+            self.patient_until = (oldest + self.patience).max(now + self.patience / 8);
+        }
         Ok(())
     }
 }
 
-impl Connection {
-    fn in_flight(&self) -> MutexGuard<'_, InFlight> {
-        self.in_flight.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    /// Fails all that is in flight, and says whether the connection ever worked.
-    fn end(self) -> bool {
-        self.in_flight().ever_answered
-    }
-
-    async fn serve(
-        &self,
-        address: SocketAddr,
-        patience: Duration,
-        first: Job,
-        jobs: &mut mpsc::Receiver<Job>,
-    ) -> io::Result<Infallible> {
-        let dialled = Instant::now();
-        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        stream.set_nodelay(true)?;
-        let (reader, writer) = stream.split();
-        let ping_gap = MIN_PING_GAP.max(patience / PINGS_PER_PATIENCE) + dialled.elapsed();
-        // In a set of their own they are polled only when their timers ring.
-        let watchers =
-            [self.listen_for_life(ping_gap).left_future(), self.watch(patience).right_future()];
-        let mut watchers = FuturesUnordered::from_iter(watchers);
-        // In this order, so that a pause of our own is not taken for the replica's silence.
-        tokio::select! {
-            biased;
-            ended = self.receive(reader) => ended,
-            ended = self.send(writer, first, jobs) => ended,
-            Some(ended) = watchers.next() => ended,
-        }
-    }
-
-    async fn send(
-        &self,
-        mut writer: impl AsyncWrite + Unpin,
-        first: Job,
-        jobs: &mut mpsc::Receiver<Job>,
-    ) -> io::Result<Infallible> {
-        let mut batch = vec![first];
-        loop {
-            let frames = self.admit(batch.drain(..));
-            writer.write_all(&frames).await?;
-            tokio::select! {
-                () = self.wants_ping.notified() => {
-                    self.in_flight().pings += 1;
-                    writer.write_all(&PING).await?;
-                }
-                taken = jobs.recv_many(&mut batch, MAX_PER_WRITE) => if taken == 0 {
-                    return Err(io::Error::other("the client is gone"));
-                },
-            }
-        }
-    }
-
-    /// Frames the jobs that can be sent now. The senders of the others will try again.
-    fn admit(&self, jobs: impl Iterator<Item = Job>) -> Vec<u8> {
-        let (InFlight { by_id, silent_since, .. }, now) = (&mut *self.in_flight(), Instant::now());
-        let mut frames = Vec::new();
-        for Job { message_id, bytes, reply } in jobs {
-            if by_id.len() < MAX_IN_FLIGHT && !by_id.contains_key(&message_id) && !reply.is_closed()
-            {
-                by_id.insert(message_id, (now, reply));
-                silent_since.get_or_insert(now);
-                frames.reserve(2 + bytes.len());
-                frames.put_u16(bytes.len() as u16);
-                frames.put_slice(&bytes);
-            }
-        }
-        frames
-    }
-
-    async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
-        let mut input = BytesMut::with_capacity(READ_BYTES[0]);
-        loop {
-            if reader.read_buf(&mut input).await? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let (in_flight, was_full) = (&mut *self.in_flight(), input.len() == input.capacity());
-            while let Some((length, rest)) = input.split_first_chunk()
-                && let Some(frame) = rest.get(..u16::from_be_bytes(*length).into())
-            {
-                in_flight.take(frame).map_err(|it| io::Error::new(ErrorKind::InvalidData, it))?;
-                input.advance(2 + frame.len());
-            }
-            input.reserve(READ_BYTES[usize::from(was_full)]);
-        }
-    }
-
-    async fn listen_for_life(&self, ping_gap: Duration) -> io::Result<Infallible> {
-        loop {
-            let since = self.in_flight().silent_since;
-            let silence = since.map_or(Duration::ZERO, |since| since.elapsed());
-            if silence < ping_gap {
-                sleep(ping_gap - silence).await;
-                continue;
-            }
-            self.wants_ping.notify_one();
-            for _ in 0..2 {
-                sleep(ping_gap).await;
-                if self.in_flight().silent_since != since {
-                    break;
-                }
-            }
-            if self.in_flight().silent_since == since {
-                return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer a ping"));
-            }
-        }
-    }
-
-    async fn watch(&self, patience: Duration) -> io::Result<Infallible> {
-        loop {
-            let oldest = self.in_flight().by_id.values().map(|(sent, _)| sent.elapsed()).max();
-            match patience.checked_sub(oldest.unwrap_or_default()) {
-                Some(left) => sleep(left.max(patience / 8)).await,
-                None => return Err(io::Error::new(ErrorKind::TimedOut, "a reply is overdue")),
-            }
-        }
+    #[tokio::test]
+    async fn the_first_ping_comes_later_only_while_updates_are_slow() {
+        let site = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = connect(site.local_addr().unwrap()).await.unwrap();
+        let (mut connection, (sender, _replies)) =
+            (Connection::new(stream, 4 * MIN_PING_GAP, CONNECT_TIMEOUT), channel());
+        let gap_ms_after = |took_ms| {
+            let job =
+                Job { message_id: 0, bytes: Bytes::new(), reply: ReplyTo::new(0, sender.clone()) };
+            connection.admit(job, Instant::now() - Duration::from_millis(took_ms));
+            connection.take(&[0, 0, REPLY_TO_UPDATE]).unwrap();
+            connection.first_gap.as_millis()
+        };
+        assert_eq!([1_100, 2_100, 9_000, 0].map(gap_ms_after), [2_000, 3_000, 3_000, 2_000]);
     }
 }

@@ -248,23 +248,40 @@ pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
 /// role. Their counts may differ while the key is in use, and the median is given.
 pub fn standing(cluster: &Cluster, signer: &Name) -> Option<Standing> {
     let path = format!("/standing/{}", hex::encode(signer.as_slice()));
-    vouched_standing(cluster, current::Informed::ask(cluster)?.ask_all(&path, MAX_DECISION_BYTES))
+    let told = current::Informed::ask(cluster)?.ask_all(&path, MAX_DECISION_BYTES);
+    vouched_standing(cluster, told, by_deletions)
 }
 
 /// The same for each key that the brake has refused in the last hour.
 pub fn braked(cluster: &Cluster) -> Vec<Standing> {
+    vouched_standings(cluster, "/braked", by_deletions)
+}
+
+/// The same for each key that has made a mass change in the last hour, or was refused one.
+pub fn mass_changers(cluster: &Cluster) -> Vec<Standing> {
+    vouched_standings(cluster, "/mass-changes", |it| it.redirections)
+}
+
+/// The count whose median is taken.
+type Rank = fn(&Standing) -> u64;
+
+fn by_deletions(standing: &Standing) -> u64 {
+    standing.deletions_left().unwrap_or(u64::MAX)
+}
+
+fn vouched_standings(cluster: &Cluster, path: &str, rank: Rank) -> Vec<Standing> {
     let mut told: BTreeMap<String, Vec<Standing>> = BTreeMap::new();
-    for list in http::ask_all::<Vec<Standing>>(cluster, "/braked", MAX_HISTORY_BYTES) {
+    for list in http::ask_all::<Vec<Standing>>(cluster, path, MAX_HISTORY_BYTES) {
         let once_each = list.into_iter().flatten().map(|it| (it.registrar.clone(), it));
         for (registrar, standing) in BTreeMap::from_iter(once_each) {
             told.entry(registrar).or_default().push(standing);
         }
     }
-    told.into_values().filter_map(|told| vouched_standing(cluster, told)).collect()
+    told.into_values().filter_map(|told| vouched_standing(cluster, told, rank)).collect()
 }
 
-fn vouched_standing(cluster: &Cluster, mut told: Vec<Standing>) -> Option<Standing> {
-    told.sort_by_key(|it| (it.registrar.clone(), it.role, it.deletions_left().unwrap_or(u64::MAX)));
+fn vouched_standing(cluster: &Cluster, mut told: Vec<Standing>, rank: Rank) -> Option<Standing> {
+    told.sort_by_key(|it| (it.registrar.clone(), it.role, rank(it)));
     let groups = told.chunk_by(|a, b| (&a.registrar, a.role) == (&b.registrar, b.role));
     let alike = groups.max_by_key(|it| it.len()).filter(|it| it.len() >= cluster.threshold())?;
     Some(alike[alike.len() / 2].clone())

@@ -8,15 +8,16 @@ use crate::{
     store::{DataFolder, Found, Loader, Room, Seals, Segments, Store, StoreLimits},
     sync::{
         Control, History, Role, Transfers,
-        deltas::{Fetched, Poller},
+        deltas::{Fetched, Poller, has_missed_the_founding},
         server::Server,
         snapshot,
     },
 };
-use futures::future::join;
+use futures::future::{FutureExt as _, OptionFuture, join};
 use septet_ledger::{Affairs, Progress, Site, SiteCard, State, Version};
 use septet_protocol::Timing;
 use septet_server::Serials;
+use septet_zone::trie::Trie;
 use std::{
     collections::BTreeMap,
     path::PathBuf,
@@ -168,7 +169,6 @@ impl Follower {
         .await?;
         store.seals = folders.path.get().map(|it| Seals::in_folder(it.clone(), &self.node.cluster));
         store.closings = folders.closings.get().cloned();
-        let mut fetcher = snapshot::Fetcher::default();
         // Rule: until it has stored a roster that names it, its predecessor may hold the only copy
         // of that version, and may not be running.
         let is_enough = matches!(&own, Found::Sealed(version)
@@ -184,19 +184,21 @@ impl Follower {
             self.stored.set(Some(own));
         }
         let version = match inherited? {
-            Found::Genesis(state) => return Ok((store, state)),
-            Found::Sealed(version) => version,
-            Found::Remains(mut tries) => loop {
-                self.progress.fetched.set(Some(0.0));
-                let checkpoint = |tries| store.keep_remains(tries);
-                if let Some(version) =
-                    fetcher.newer_than(ctx, &self.transfers, 0, &mut tries, checkpoint).await
+            Found::Genesis(state) => {
+                if !(store.would_segment(&state.zone)
+                    && has_missed_the_founding(ctx, &self.transfers).await)
                 {
-                    store.advance_to(&version).await?;
-                    break version;
+                    return Ok((store, state));
                 }
-                ctx.sleep(FETCH_AGAIN).await;
-            },
+                tracing::info!("its peers are far ahead, so it gives up the imported zone");
+                drop(state);
+                store.give_up_imported().await;
+                self.fetch(ctx, &mut store, None, true).await?
+            }
+            Found::Sealed(version) => version,
+            Found::Remains(tries) => {
+                self.fetch(ctx, &mut store, Some(tries), sources.is_empty()).await?
+            }
         };
         tracing::info!(height = version.height(), serial = version.seal().claim.serial, "loaded");
         // It starts on a full disk too, and then fails at its next version.
@@ -206,6 +208,33 @@ impl Follower {
         self.tip.sealed.set(Some(version.clone()));
         self.stored.set(Some(version.clone()));
         Ok((store, version.state().clone()))
+    }
+
+    /// Gets a version from the peers, and stores that. It has `remains` of it, or else has given up a
+    /// large zone, whose segments will be its only checkpoints.
+    async fn fetch<E: Runtime>(
+        &self,
+        ctx: &E,
+        store: &mut Store<E>,
+        remains: Option<[Trie; 2]>,
+        is_cold: bool,
+    ) -> anyhow::Result<Arc<Version>> {
+        let (makes_checkpoints, mut tries) = (remains.is_some(), remains.unwrap_or_default());
+        let arrivals = store.arrivals(&self.node, is_cold);
+        let mut fetcher = snapshot::Fetcher::spooling(arrivals.clone());
+        loop {
+            self.progress.fetched.set(Some(0.0));
+            let checkpoint = |tries| {
+                OptionFuture::from(makes_checkpoints.then(|| store.keep_remains(tries))).map(drop)
+            };
+            let version = fetcher.newer_than(ctx, &self.transfers, 0, &mut tries, checkpoint).await;
+            // The last parts can arrive although their segments could not be written.
+            let is_written = arrivals.as_ref().map_or(Ok(true), |it| it.check())?;
+            if let Some(version) = version.filter(|_| is_written) {
+                return store.advance_to(&version).await.map(|()| version);
+            }
+            ctx.sleep(FETCH_AGAIN).await;
+        }
     }
 
     /// Incarnation 1 of site 7, whose uptime stands still, and whose zone has so many delegations.

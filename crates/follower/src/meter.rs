@@ -12,6 +12,9 @@ use std::{collections::BTreeMap, time::Duration};
 /// Versions that are timed at once. A replica without a quorum exposes none, and forgets the rest.
 const MAX_JOURNEYS: usize = 256;
 
+/// Of each version's updates, the log shows when so many came.
+const TRACED_ARRIVALS: usize = 12;
+
 /// The parts of an update's time, in order.
 #[derive(Clone, Copy)]
 pub enum Stage {
@@ -170,7 +173,14 @@ impl Meter {
         let mut traffic = self.traffic.lock();
         for (height, Journey { arrivals, mut ends }) in done {
             ends[Stage::Releasing as usize] = self.now();
-            tracing::trace!(height, updates = arrivals.len(), ends_us = ?ends.map(|at| at.as_micros()));
+            // `experiments/machines/phases` reads this line.
+            let sample = arrivals.iter().step_by(arrivals.len().div_ceil(TRACED_ARRIVALS));
+            tracing::trace!(
+                height,
+                updates = arrivals.len(),
+                arrivals_us = ?Vec::from_iter(sample.map(Duration::as_micros)),
+                ends_us = ?ends.map(|at| at.as_micros())
+            );
             for arrival in arrivals {
                 let mut start = arrival;
                 for (stage, end) in ends.iter().enumerate() {

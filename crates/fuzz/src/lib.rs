@@ -6,7 +6,10 @@
 //! with their seeds.
 
 mod audit;
+mod chain;
 mod dealing;
+mod follow;
+mod frame;
 mod leases;
 mod log;
 mod peer;
@@ -15,6 +18,8 @@ mod receipt;
 mod segment;
 mod signing;
 mod simd;
+mod timekeeper;
+mod transfer;
 mod update;
 mod zone;
 
@@ -48,6 +53,12 @@ pub const TARGETS: &[Target] = &[
     Target { name: "dealing", run: dealing::run, seeds: dealing::seeds },
     Target { name: "leases", run: leases::run, seeds: leases::seeds },
     Target { name: "receipt", run: receipt::run, seeds: receipt::seeds },
+    Target { name: "transfer", run: transfer::run, seeds: transfer::seeds },
+    Target { name: "follow", run: follow::run, seeds: follow::seeds },
+    Target { name: "names", run: chain::names, seeds: chain::names_seeds },
+    Target { name: "changes", run: chain::changes, seeds: chain::changes_seeds },
+    Target { name: "frame", run: frame::run, seeds: frame::seeds },
+    Target { name: "timekeeper", run: timekeeper::run, seeds: timekeeper::seeds },
 ];
 
 /// Parts one message of an input from the next. Lengths would not survive an insertion.

@@ -97,7 +97,12 @@ impl Replicas {
 
     fn run(mut self, blocks: impl Iterator<Item = Block>) -> bool {
         let first_root = self.state.zone.root();
-        let blocks = blocks.filter(Block::is_within_limits).take(MAX_BLOCKS);
+        // `prepare` replaces all of these numbers but the view.
+        let bounded = |it: Block| {
+            let (view, time_ms) = (it.view.min(Block::MAX_NUMBER), it.time_ms % MAX_PAUSE_MS);
+            Block { epoch: 0, view, height: 0, time_ms, ..it }
+        };
+        let blocks = blocks.map(bounded).filter(Block::is_within_limits).take(MAX_BLOCKS);
         let versions = blocks.map(|block| self.execute(block)).filter(|made| *made).count();
         let State { zone, progress, affairs, .. } = &self.state;
         if progress.renewal.whole && zone.root() != first_root {

@@ -89,7 +89,7 @@ fn run(dir: String, names: usize, number: u64) -> Result<()> {
     let (folder, mut log) = (Folder::new(&dir), Log::serving(1, 1));
     let [first, own] = [1, number].map(|it| folder.data_dir().join(it.to_string()));
     let (channel, wardens) = UnixStream::pair()?;
-    let _keeper = Keeper::start(wardens, &folder, number, &[1], std::process::id())?;
+    let _keeper = Keeper::start(wardens, &folder, number, (&[1], false), std::process::id())?;
     let segments = Segments::new(SegmentFolder::new(&folder.data_dir(), Some(channel)));
     let cluster = log.cluster.clone();
     let mut node =

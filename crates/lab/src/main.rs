@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use septet_lab::{bench, sim, stranger, up};
-use std::{path::PathBuf, process::ExitCode};
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode, thread};
 
 /// Septet under load, faults and delay.
 #[derive(Parser)]
@@ -41,6 +41,8 @@ enum Command {
     /// A seed decides all that happens, so it replays a failure exactly. The exit status is 1 if
     /// any run broke a promise.
     Sim(Box<sim::Options>),
+    /// Be the timekeeper of sites that were started by hand
+    Timekeeper { address: SocketAddr },
     /// Show two hostile replicas mislead a stock Unbound, and a guard stop them. Needs `unbound`
     Demo,
     /// As `septet site`. `up` runs its wardens through this
@@ -100,6 +102,12 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Sim(options) => {
             if !sim::run(*options)? {
                 return Ok(ExitCode::FAILURE);
+            }
+        }
+        Command::Timekeeper { address } => {
+            septet_lab::timekeeper::start(address)?;
+            loop {
+                thread::park();
             }
         }
         Command::Demo => septet_lab::demo::run()?,

@@ -3,8 +3,8 @@
 //! `cargo run --release --example execution-costs -- DELEGATIONS` signs a zone with blank
 //! signatures, and then runs blocks of several sizes through it. The zone and the mix of updates
 //! are like those of `septet-lab larkspur`. It prints the CPU time of each stage in microseconds,
-//! from the fastest of several rounds, and the bytes of the steps.
-//! See `journal/execution-cost.md`.
+//! from the fastest of several rounds, and the bytes of the steps. The time is that of all threads.
+//! With `DELEGATIONS packed` the zone lies in packed segments. See `journal/execution-cost.md`.
 //!
 //! With `DELEGATIONS MINUTES` it runs 10,000 updates a second of the log's time for so long instead,
 //! and prints the memory that they leave in use. A minute uses up 120,000 delegations. See
@@ -19,7 +19,10 @@ use septet_ledger::{
     testing::{Keys, Log},
     update::{Request, Verified},
 };
-use septet_zone::{Name, Owner, import};
+use septet_zone::{
+    Name, Owner, import,
+    trie::{Prefix, Segment},
+};
 use std::{
     collections::VecDeque,
     hint::black_box,
@@ -29,7 +32,7 @@ use std::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: septet_alloc::Allocator = septet_alloc::Allocator;
 
 const REGISTRARS: u32 = 400;
 /// Short, so that outcomes are being forgotten by the time that anything is measured.
@@ -38,6 +41,8 @@ const LIFETIME: Duration = Duration::from_secs(10);
 const SIGNING_VERSIONS: usize = 3;
 /// A version is freed when so many newer ones are sealed, and it has left the cache.
 const KEPT_VERSIONS: usize = 8;
+/// As in a replica. `RAYON_NUM_THREADS=1` keeps all blocks on one thread.
+const MIN_SPREAD_UPDATES: usize = 512;
 const STAGES: [&str; 6] = ["execute", "messages", "assemble", "rebase", "encode", "free"];
 
 /// Draws from `0..count` by Zipf's law.
@@ -86,8 +91,8 @@ fn zone_file(delegations: u32) -> String {
     text
 }
 
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap().into()
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).unwrap().into()
 }
 
 struct Registrars {
@@ -140,7 +145,10 @@ impl Registrars {
         let ((order, orders), (deliver, deliveries)) = (channel(), channel());
         let work = move || {
             for (count, time_ms) in orders {
-                deliver.send((0..count).map(|_| self.update(time_ms)).collect()).unwrap();
+                let updates = (0..count).map(|_| self.update(time_ms)).collect();
+                // The kernel books this thread's time now, and not in the first stage.
+                cpu_time();
+                deliver.send(updates).unwrap();
             }
         };
         thread::Builder::new().name("registrars".into()).spawn(work).unwrap();
@@ -223,13 +231,17 @@ impl Bench {
 
     #[inline(never)]
     fn stages(&mut self, finalized: &Finalized, digest: [u8; 32], updates: &[Verified]) {
-        let (mut spent, mut since) = (self.spent.iter_mut(), thread_time());
+        let (mut spent, mut since) = (self.spent.iter_mut(), cpu_time());
         let mut end_stage = || {
-            let now = thread_time();
+            let now = cpu_time();
             *spent.next().unwrap() += now - std::mem::replace(&mut since, now);
         };
         let checked = |at: usize| Some(updates[at].clone());
-        let rehearsal = self.ledger.rehearse(finalized.block(), digest, checked);
+        let rehearse = || self.ledger.rehearse(finalized.block(), digest, checked);
+        let rehearsal = match updates.len() {
+            MIN_SPREAD_UPDATES.. => rayon::scope(|_| rehearse()),
+            _ => rehearse(),
+        };
         let executed = self.ledger.adopt(rehearsal, finalized).expect("each block makes a version");
         assert_eq!(executed.decided.len(), updates.len());
         end_stage();
@@ -259,6 +271,17 @@ impl Bench {
             (self.sealed.len() > KEPT_VERSIONS).then(|| self.sealed.pop_front()),
         ));
         end_stage();
+    }
+
+    /// Has the next version move into new segments.
+    fn pack(&self) {
+        let zone = &self.signed.zone;
+        for number in 0..16 {
+            let (prefix, mut bytes) = (Prefix::new(&[number << 4; 20], 4), Vec::new());
+            zone.write_segment(prefix, &mut bytes);
+            let segment = Segment::decode(number.into(), prefix, bytes.into(), zone.salt());
+            zone.add_segment(segment.unwrap().into());
+        }
     }
 
     /// Prints the fastest of so many `rounds` of `work`, which says how many units it has done.
@@ -297,7 +320,8 @@ fn print_memory(delegations: u32, minutes: u32) {
 
 fn main() {
     let delegations = std::env::args().nth(1).map_or(250_000, |text| text.parse().unwrap());
-    if let Some(minutes) = std::env::args().nth(2) {
+    let is_packed = std::env::args().nth(2).is_some_and(|it| it == "packed");
+    if let Some(minutes) = std::env::args().nth(2).filter(|_| !is_packed) {
         return print_memory(delegations, minutes.parse().unwrap());
     }
     let mut bench = Bench::new(delegations, LIFETIME);
@@ -311,13 +335,20 @@ fn main() {
     });
     // Until the chain's tail and window are full.
     (0..septet_ledger::chain::WINDOW_NAMES / 400 + 100).for_each(|_| bench.block(400, 20));
-    for (title, size, blocks) in
-        [("an update in a block of 2,000", 2_000, 5), ("of 400", 400, 25), ("of 30", 30, 200)]
-    {
+    for (title, size, blocks) in [
+        ("an update in a block of 2,000", 2_000, 2),
+        ("of 400", 400, 10),
+        ("of 120", 120, 30),
+        ("of 30", 30, 100),
+    ] {
+        // Until the versions that are assembled and freed have this size too.
+        (0..SIGNING_VERSIONS + KEPT_VERSIONS).for_each(|_| bench.block(size, 20));
+        is_packed.then(|| bench.pack());
         bench.measure(title, 8, |bench| (0..blocks).map(|_| bench.block(size, 20)).count() * size);
     }
     // Until the outcomes of the large blocks are forgotten.
     (0..3_000).for_each(|_| bench.block(3, 10));
+    is_packed.then(|| bench.pack());
     bench.measure("a block of 3", 8, |bench| (0..300).map(|_| bench.block(3, 10)).count());
     let State { zone, books, .. } = &bench.signed;
     println!("zone: {zone:?}\nbooks: {} entries, {} bytes", books.len(), books.size_bytes());

@@ -12,7 +12,7 @@ use septet_zone::{Owner, import};
 use std::{fmt::Write, time::Instant};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: septet_alloc::Allocator = septet_alloc::Allocator;
 
 fn main() {
     let number = |at| std::env::args().nth(at).and_then(|it| it.parse::<u32>().ok());

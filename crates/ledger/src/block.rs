@@ -1,6 +1,6 @@
 //! What the replicas agree on.
 
-use crate::{Capacity, Gravity, Notice, Site, operators::Mandate, update::Request};
+use crate::{Capacity, Notice, Site, operators::Mandate, update::Request};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use septet_zone::{Name, trie::Hash};
@@ -33,10 +33,10 @@ pub struct Block {
     pub witness: Option<ClockEvidence>,
     /// Who proposed it.
     pub leader: Site,
-    /// The leader has room for another batch of the first signing, or of an urgent renewal.
+    /// The leader has room for another batch of the first signing, an urgent renewal or a rollover.
     pub sign_more: bool,
-    /// The other leaders that its leader has seen waste time.
-    pub accusations: BTreeMap<Site, Gravity>,
+    /// Only [old levels](crate::legacy::turns) read it. Their stored blocks fix this encoding.
+    pub accusations: BTreeMap<Site, u8>,
     /// Random numbers from replicas that have just started, or that cannot tell a seal's age by
     /// their date. One that finds its own here knows that the block was proposed since.
     pub hellos: Vec<[u8; 16]>,
@@ -105,6 +105,9 @@ impl Block {
     /// The part of that which may be other than updates.
     pub const MAX_OTHER_BYTES: usize = 2 << 20;
 
+    /// The greatest epoch, view, height or date of a block. No log comes near it, and no sum of a few such overflows.
+    pub const MAX_NUMBER: u64 = 1 << 60;
+
     /// What votes name.
     pub fn digest(&self) -> Hash {
         // BLAKE3 uses all its lanes only if it is given many kilobytes at once.
@@ -133,6 +136,13 @@ impl Block {
         self.updates.iter().map(Bytes::len).sum()
     }
 
+    /// Whether its epoch, view, height and date are at most [`Self::MAX_NUMBER`].
+    ///
+    /// Rule: a replica holds no other block. So it may reckon with these numbers before it has judged them.
+    pub fn has_bounded_numbers(&self) -> bool {
+        [self.epoch, self.view, self.height, self.time_ms].iter().all(|it| *it <= Self::MAX_NUMBER)
+    }
+
     /// Whether it is small enough to be held before it is judged. That does not depend on the
     /// cluster's [`Capacity`], which a replica that is behind may not know.
     pub fn is_within_limits(&self) -> bool {
@@ -141,7 +151,8 @@ impl Block {
         let max_updates =
             (update_bytes / SIGNATURE_BYTES).clamp(Capacity::LEAST.updates, Capacity::MOST.updates);
         let max_bytes = Self::MAX_BYTES.min(Self::MAX_OTHER_BYTES + update_bytes);
-        self.updates.len() <= max_updates
+        self.has_bounded_numbers()
+            && self.updates.len() <= max_updates
             && self.mandates.len() <= Self::MAX_MANDATES
             && self.mandates.iter().all(Mandate::is_within_limits)
             && self.notices.len() <= Self::MAX_NOTICES
@@ -178,7 +189,8 @@ pub struct BlockLimits {
     time_ms: u64,
     updates: usize,
     cost_us: u32,
-    cost_us_by_signer: BTreeMap<Bytes, u32>,
+    /// By the last 16 bytes of the key of its account.
+    cost_us_by_signer: BTreeMap<[u64; 2], u32>,
 }
 
 impl BlockLimits {
@@ -206,7 +218,9 @@ impl BlockLimits {
     /// Counts `update`, unless the block cannot take it.
     pub fn add(&mut self, update: &Request) -> Result<(), Flaw> {
         let cost_us = self.cost_us + update.cost_us();
-        let signer = update.signer().as_octets().clone();
+        // Numbers are compared faster than names.
+        let (_, words) = update.account_key().as_rchunks();
+        let signer = [words[0], words[1]].map(u64::from_le_bytes);
         let signer_cost_us = self.cost_us_by_signer.entry(signer).or_default();
         if update.is_too_long_lived(self.time_ms) {
             Err(Flaw::TooLongLived)
@@ -244,5 +258,25 @@ impl Finalized {
     /// The block.
     pub fn block(&self) -> &Block {
         &self.block
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_block_is_held_whose_numbers_could_overflow_a_sum() {
+        let are_held = |number| {
+            let blocks = [
+                Block { epoch: number, ..Block::default() },
+                Block { view: number, ..Block::default() },
+                Block { height: number, ..Block::default() },
+                Block { time_ms: number, ..Block::default() },
+            ];
+            blocks.map(|it| it.is_within_limits())
+        };
+        assert_eq!(are_held(Block::MAX_NUMBER), [true; 4]);
+        assert_eq!(are_held(Block::MAX_NUMBER + 1), [false; 4]);
     }
 }

@@ -4,8 +4,8 @@
 //! the zone, they are sealed, stored and transferred by the same code.
 
 use crate::{
-    Affairs, Clock, Level, Registrar, Renewal, Spans, operators::Proposal, purpose::Purpose,
-    update::Refusal, update::Request,
+    Affairs, Clock, Level, Registrar, Renewal, Schedule, Spans, operators::Proposal,
+    purpose::Purpose, update::Refusal, update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -34,15 +34,20 @@ pub(crate) const TICK_BUCKET: Key = {
     key[19] = 1;
     key
 };
-const SCHEDULE: Key = key(0x48);
+/// At an old level, in place of [`SEATS`].
+const TURNS: Key = key(0x48);
+const SEATS: Key = key(0x49);
 pub(crate) const DELAYS: Key = key(0x4a);
 /// An entry for each site key that has been in force, and whose replacement has been ordered.
 const OUTGOING_MACHINES: Key = key(0x4c);
 pub(crate) const REGISTRARS: Key = key(0x50);
 pub(crate) const ROLES: Key = key(0x54);
 pub(crate) const QUOTAS: Key = key(0x58);
+pub(crate) const REDIRECTION_ALARMS: Key = key(0x59);
 pub(crate) const BRAKE_LIMITS: Key = key(0x5a);
+pub(crate) const REDIRECTION_LIMITS: Key = key(0x5b);
 pub(crate) const BRAKE_LOGS: Key = key(0x5c);
+pub(crate) const REDIRECTION_LOGS: Key = key(0x5d);
 pub(crate) const BRAKE_REFUSALS: Key = key(0x5e);
 /// Those from [below level 9](crate::legacy::outcomes).
 pub(crate) const OUTCOMES: Key = key(0x60);
@@ -211,11 +216,25 @@ pub(crate) fn parse_name(text: &str) -> Option<Name> {
 
 /// The place in the books of the account whose SIG(0) records have this `signer`.
 pub fn account_key(signer: &Name) -> Key {
-    static SIGNER: Purpose = Purpose::new("septet 1 signer");
-    // As borsh encodes it, behind its length.
+    account_key_by(SIGNER.hash(&encode_signer(signer)))
+}
+
+/// The same for each, and faster for many.
+pub(crate) fn account_keys<'a>(signers: impl Iterator<Item = &'a Name>) -> Vec<Key> {
+    let encoded = Vec::from_iter(signers.map(encode_signer));
+    SIGNER.hash_each(encoded.iter().map(Vec::as_slice)).into_iter().map(account_key_by).collect()
+}
+
+static SIGNER: Purpose = Purpose::new("septet 1 signer");
+
+/// As borsh encodes it, behind its length.
+fn encode_signer(signer: &Name) -> Vec<u8> {
     let mut encoded = [&(signer.len() as u32).to_le_bytes(), signer.as_slice()].concat();
     encoded[4..].make_ascii_lowercase();
-    let hash = SIGNER.hash(&encoded);
+    encoded
+}
+
+fn account_key_by(hash: [u8; 32]) -> Key {
     let mut key = REGISTRARS;
     key[1..].copy_from_slice(&hash[..19]);
     key
@@ -297,7 +316,11 @@ impl Affairs {
             }
         }
         let roster = part(books, &ROSTER, known.map(|(a, c)| (Some(&a.roster), c)));
-        let schedule = part(books, &SCHEDULE, known.map(|(a, c)| (Some(&a.schedule), c)));
+        let same = known.filter(|(_, it)| !(it.contains_key(&SEATS) || it.contains_key(&TURNS)));
+        let schedule = same.map(|(affairs, _)| affairs.schedule.clone()).or_else(|| {
+            let seats = books.get(&SEATS).map(|it| Schedule::Seats(decode(it)));
+            seats.or_else(|| books.get(&TURNS).map(|it| Schedule::Turns(decode(it)))).map(Arc::new)
+        });
         Self {
             schedule: schedule.expect("sealed books have a schedule"),
             roster: roster.expect("sealed books have a roster"),
@@ -320,13 +343,23 @@ impl Affairs {
         }
         let parts = [
             part(ROSTER, Some(&self.roster), written.map(|old| &old.roster)),
-            part(SCHEDULE, Some(&self.schedule), written.map(|old| &old.schedule)),
             part(PERIOD, self.period.as_ref(), written.and_then(|old| old.period.as_ref())),
             part(OPEN, self.open.as_ref(), written.and_then(|old| old.open.as_ref())),
             part(DELAYS, self.delays.as_ref(), written.and_then(|old| old.delays.as_ref())),
             part(ZONE_KEYS, self.keys.as_ref(), written.and_then(|old| old.keys.as_ref())),
             part(CHARTER, self.charter.as_ref(), written.and_then(|old| old.charter.as_ref())),
         ];
-        parts.into_iter().flatten().collect()
+        let mut changes = Changes::from_iter(parts.into_iter().flatten());
+        let old = written.map(|old| &old.schedule);
+        if old.is_none_or(|old| !Arc::ptr_eq(old, &self.schedule)) {
+            changes.extend(
+                old.filter(|it| matches!(***it, Schedule::Turns(_))).map(|_| (TURNS, None)),
+            );
+            changes.extend([match &*self.schedule {
+                Schedule::Seats(seats) => (SEATS, Some(encode(seats))),
+                Schedule::Turns(turns) => (TURNS, Some(encode(turns))),
+            }]);
+        }
+        changes
     }
 }

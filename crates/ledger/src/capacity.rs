@@ -1,7 +1,7 @@
 //! How much a block may hold, which follows from the distance between the sites.
 //!
-//! There is one block for each round trip at most. So far sites need larger blocks for the same rate
-//! of updates. But all that an honest leader may propose, a hostile one may too: docs/latency.md has
+//! An update is in flight for several round trips until it is sealed. So far sites need more room for the
+//! same rate of updates. But all that an honest leader may propose, a hostile one may too: docs/latency.md has
 //! the bound that follows. Voters apply these limits, and execution knows none of them.
 
 use crate::{Affairs, Block, Cluster, keys::Key};
@@ -11,12 +11,13 @@ use std::time::Duration;
 /// The limits on one block. Costs are those of [`Request::cost_us`](crate::update::Request::cost_us).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capacity {
-    /// The most that its updates may cost together. All blocks of one leader that are not yet sealed
-    /// share this, so two hostile leaders put twice as much ahead of an update at most.
+    /// The most that its updates may cost together.
     pub cost_us: u32,
     /// The same for those of one signer. A hostile leader can cause this much work for each
     /// registrar's key that it holds.
     pub signer_cost_us: u32,
+    /// The most that the updates in all of one leader's blocks may cost that are not yet sealed.
+    pub unsealed_us: u32,
     /// The most updates.
     pub updates: usize,
 }
@@ -30,7 +31,7 @@ impl Capacity {
     /// A block holds the work of so many cores in one round trip, and one signer has half of that.
     const CORES: u32 = 3;
     /// Beyond this delay, up to which the 2 s are promised, it holds that of one more. 10,000 updates a
-    /// second cost two cores, but with two sites down a lap of seven round trips has only five blocks.
+    /// second cost two cores, and a block after a change of leader holds what several round trips have brought.
     const FAR_US: u32 = 100_000;
     /// Beyond this one blocks grow no more, so that their updates have 3 MB at most.
     const MAX_DELAY_US: u32 = 187_500;
@@ -49,11 +50,14 @@ impl Capacity {
         }
         let is_farther = delay.as_micros() > Self::MAX_DELAY_US as u128;
         let delay_us = if is_farther { Self::MAX_DELAY_US } else { delay.as_micros() as u32 };
-        let work_us = (Self::CORES + (delay_us > Self::FAR_US) as u32) * 2 * delay_us;
+        let for_backlogs = (delay_us > Self::FAR_US) as u32;
+        let work_us = (Self::CORES + for_backlogs) * 2 * delay_us;
         let cost_us = at_least(near_us, work_us);
         Self {
             cost_us,
             signer_cost_us: at_least(160_000, work_us / 2),
+            // The work of two cores, or far apart of three, while an update takes seven delays and 100 ms to its seal.
+            unsealed_us: at_least(cost_us * 7 / 5, (2 + for_backlogs) * (7 * delay_us + 100_000)),
             updates: 4096 * cost_us as usize / 500_000,
         }
     }

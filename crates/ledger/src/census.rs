@@ -5,13 +5,17 @@
 
 use crate::books::{self, DELEGATIONS, HOST_USERS};
 use domain::base::iana::Rtype;
-use rayon::slice::ParallelSliceMut;
 use septet_zone::{
-    Delegation, Draft, Leaf, Name,
+    Draft, Leaf, Name,
     answer::is_within,
     trie::{Key, Overlay},
 };
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Mutex,
+};
+
+const UNPOISONED: &str = "no thread panics while it counts";
 
 /// How many delegations are in the DNS.
 pub(crate) fn delegations<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>) -> Option<u64> {
@@ -25,46 +29,48 @@ pub(crate) fn is_used(books: &Overlay, host: &[u8]) -> bool {
 
 /// Reads the whole zone, into books that have no counts yet.
 pub(crate) fn take(books: &mut Overlay, zone: &Draft) {
-    let parts = zone.read_in_parts(|leaves| {
-        let (mut count, mut users) = (0_u64, Vec::new());
+    let users = Mutex::new(HashMap::<Key, u32>::new());
+    let counts = zone.read_in_parts(|leaves| {
+        let (mut count, mut of_part) = (0_u64, HashMap::<&[u8], u32>::new());
         for leaf in leaves.filter(Leaf::is_delegation) {
             count += 1;
             let hosts =
                 servers(leaf).filter(|it| is_sibling(it, leaf.name(), zone.origin().as_slice()));
-            users.extend(hosts.map(|host| books::name_key(HOST_USERS, host)));
+            hosts.for_each(|host| *of_part.entry(host).or_default() += 1);
         }
-        (count, users)
+        let of_part = of_part.into_iter().map(|it| (books::name_key(HOST_USERS, it.0), it.1));
+        let (of_part, mut users) = (Vec::from_iter(of_part), users.lock().expect(UNPOISONED));
+        of_part.into_iter().for_each(|(key, count)| *users.entry(key).or_default() += count);
+        count
     });
-    let (counts, users): (Vec<u64>, Vec<_>) = parts.into_iter().unzip();
-    let mut users = users.concat();
-    users.par_sort_unstable();
-    for of_host in users.chunk_by(PartialEq::eq) {
-        books.put(of_host[0], Some(books::encode(&(of_host.len() as u32))));
+    for (key, count) in users.into_inner().expect(UNPOISONED) {
+        books.put(key, Some(books::encode(&count)));
     }
     books.put(DELEGATIONS, Some(books::encode(&counts.iter().sum::<u64>())));
 }
 
-/// Counts `new` in the place of what `zone` has at `cut`. Gives the hosts that thereby get their first
-/// user, or lose their last.
+/// Counts the second of two leaves in the place of the first, which `zone` has at `cut`. Gives the hosts
+/// that thereby get their first user, or lose their last.
 pub(crate) fn count(
     books: &mut Overlay,
-    zone: &Draft,
+    origin: &Name,
     cut: &Name,
-    new: Option<&Delegation>,
+    [old, new]: [Option<Leaf>; 2],
 ) -> Vec<Vec<u8>> {
+    let (origin, cut) = (origin.as_slice(), cut.as_slice());
+    // At level 7 an order can spell a capital, and then finds no leaf.
+    let old = old.filter(|it| it.is_delegation() && it.name() == cut);
     let Some(count) = delegations(|key| books.get(key)) else { return Vec::new() };
-    let (origin, cut) = (zone.origin().as_slice(), cut.as_slice());
-    let old = zone.leaf(cut).filter(Leaf::is_delegation);
     if old.is_some() != new.is_some() {
         let count = if new.is_some() { count + 1 } else { count.saturating_sub(1) };
         books.put(DELEGATIONS, Some(books::encode(&count)));
     }
-    let records = new.iter().flat_map(|it| &it.records).filter(|it| it.rtype == Rtype::NS);
-    let hosts = records.map(|it| &it.rdata[..]).filter(|host| is_sibling(host, cut, origin));
-    // An order may state a record twice, and it counts once.
-    let mut changes = BTreeMap::from_iter(hosts.map(|host| (host, 1)));
-    for host in old.into_iter().flat_map(servers).filter(|host| is_sibling(host, cut, origin)) {
-        *changes.entry(host).or_insert(0) -= 1;
+    let mut changes = BTreeMap::new();
+    for (leaf, change) in [(new, 1), (old, -1)] {
+        for host in leaf.into_iter().flat_map(servers).filter(|host| is_sibling(host, cut, origin))
+        {
+            *changes.entry(host).or_insert(0) += change;
+        }
     }
     changes.retain(|host, change| *change != 0 && add_users(books, host, *change));
     changes.into_keys().map(Vec::from).collect()

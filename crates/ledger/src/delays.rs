@@ -67,6 +67,23 @@ impl Delays {
         }
     }
 
+    /// When each site has heard `count` sites, which have `sent` to all at these times. Both are in the order of the sites.
+    pub fn heard_from(&self, count: usize, sent: &[Duration]) -> Vec<Duration> {
+        let at_site = |to| {
+            let mut arrivals =
+                Vec::from_iter(sent.iter().zip(1..).map(|(at, from)| *at + self.one_way(from, to)));
+            *arrivals.select_nth_unstable(count - 1).1
+        };
+        (1..=sent.len() as Site).map(at_site).collect()
+    }
+
+    /// How long after `leader` has proposed a block each of so many `sites` has its finalization.
+    pub fn finalized_after(&self, leader: Site, sites: Site) -> Vec<Duration> {
+        let quorum = usize::from(sites - (sites - 1) / 3);
+        let proposed = Vec::from_iter((1..=sites).map(|to| self.one_way(leader, to)));
+        self.heard_from(quorum, &self.heard_from(quorum, &proposed))
+    }
+
     /// There and back.
     pub fn round_trip(&self, from: Site, to: Site) -> Duration {
         2 * self.one_way(from, to)

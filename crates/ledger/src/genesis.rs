@@ -1,7 +1,7 @@
 //! The founding document of a cluster. It is public, and every site holds the same one.
 
 use crate::{
-    Delays, Level, Member, SerialPeriod, Site,
+    Delays, Level, Member, Rights, SerialPeriod, Site,
     keys::Algorithm,
     legacy,
     operators::{self, OPERATORS, Operator},
@@ -45,6 +45,10 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(serialize_with = "Algorithm::write_last")]
     pub algorithm: Option<Algorithm>,
+    /// The roles and limits with which the registrars begin, if they come from a backup.
+    #[serde(default, skip_serializing_if = "Rights::are_default")]
+    #[borsh(serialize_with = "Rights::write_last")]
+    pub rights: Rights,
 }
 
 /// All that one site makes public about itself.
@@ -174,6 +178,14 @@ impl Genesis {
         ensure(
             names.len().min(signers.len()) == self.registrars.len(),
             "two registrars have the same name",
+        )?;
+        ensure(
+            self.rights.keys.keys().all(|name| names.contains(name)),
+            "its rights name a registrar that has no key",
+        )?;
+        ensure(
+            self.rights.are_default() || self.heritage.is_none() && self.first_level() >= Level::V9,
+            "only a new cluster of format 9 or later can begin with roles and limits",
         )
     }
 

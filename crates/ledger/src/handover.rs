@@ -98,6 +98,11 @@ impl StoredSeal {
         self.verify(cluster).map(|_| level)
     }
 
+    /// Whether it says that the first signing is over. It need not be genuine.
+    pub fn claims_whole_zone(&self) -> bool {
+        self.proof.progress().is_some_and(|it| it.renewal.whole)
+    }
+
     /// None unless it is genuine.
     pub fn verify(self, cluster: &Cluster) -> Option<SealedPauses> {
         self.proof.verify(&cluster.origin, &self.charter.verify(cluster)?)
@@ -164,6 +169,8 @@ pub enum Report {
     Delays(#[serde(with = "hex")] Vec<u8>),
     /// From a mirror: whether it has read all that its predecessor had, and fetches what it lacks to serve at all.
     FirstFetch(bool),
+    /// From a mirror: whether it is sending the zone or its changes to a secondary.
+    Transferring(bool),
     /// From a mirror: a query may wait there for this long.
     QueryWait(Duration),
     /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.

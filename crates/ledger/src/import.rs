@@ -30,11 +30,14 @@ pub(crate) fn settle_hosts(
     hosts.extend(census::servers(zone.apex()).map(Vec::from));
     let has_own_records = |leaf: &Leaf| !leaf.is_delegation() && !leaf.is_empty_non_terminal();
     let is_held = |host: &&[u8]| undelegated::held_above(books, host, zone.origin()).is_some();
-    let held = zone.read_in_parts(|leaves| {
-        let names = leaves.filter(has_own_records).map(|leaf| leaf.name());
-        Vec::from_iter(names.filter(is_held).map(Vec::from))
-    });
-    let held = held.concat();
+    let mut held = Vec::new();
+    if Entry::all(books).any(|(_, entry)| entry.marks.holds.any()) {
+        let parts = zone.read_in_parts(|leaves| {
+            let names = leaves.filter(has_own_records).map(|leaf| leaf.name());
+            Vec::from_iter(names.filter(is_held).map(Vec::from))
+        });
+        held = parts.concat();
+    }
     for host in hosts.iter().chain(&held) {
         let name = undelegated::to_name(host);
         if name.ends_with(zone.origin()) && !matches!(zone.find(&name), Place::Delegation { .. }) {

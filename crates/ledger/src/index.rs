@@ -53,7 +53,7 @@ impl Runs {
     fn values(&self, key: u64, least: u64) -> impl Iterator<Item = u64> {
         let runs = self.0.iter().rev().filter(move |run| run.highest_value >= least);
         runs.flat_map(move |Run { rows, .. }| {
-            let from = &rows[rows.partition_point(|row| *row < (key, least))..];
+            let from = &rows[rows_before(rows, (key, least))..];
             from.iter().take_while(move |row| row.0 == key).map(|row| row.1)
         })
     }
@@ -61,6 +61,20 @@ impl Runs {
     fn len(&self) -> usize {
         self.0.iter().map(|run| run.rows.len()).sum()
     }
+}
+
+/// Keys are hashes, so the search begins where an even spread would put `wanted`. That reads two or three
+/// cache lines, and for keys that were ground at most twice as many as a binary search.
+fn rows_before(rows: &[Row], wanted: Row) -> usize {
+    let guess = ((u128::from(wanted.0) * rows.len() as u128) >> 64) as usize;
+    let (mut start, mut end, mut step) = (guess, guess, 8);
+    while start > 0 && rows[start - 1] >= wanted {
+        (start, end, step) = (start.saturating_sub(step), start, 2 * step);
+    }
+    while rows.get(end).is_some_and(|row| *row < wanted) {
+        (start, end, step) = (end, rows.len().min(end + step), 2 * step);
+    }
+    start + rows[start..end].partition_point(|row| *row < wanted)
 }
 
 /// The outcomes that expire in one second.
@@ -185,5 +199,24 @@ impl Second {
         let rows = Vec::from_iter(rows);
         self.remembered += rows.len();
         self.pages.add(rows, Row::eq);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_search_finds_its_place_however_the_keys_are_spread() {
+        for (count, first, step) in
+            [(0, 0, 0), (90, 0, 1), (90, u64::MAX - 99, 1), (90, 7, 0), (90, 9, 1 << 57)]
+        {
+            let rows = Vec::from_iter((0..count).map(|at| (first + at * step, at)));
+            let near = rows.iter().flat_map(|&(key, value)| [(key, value), (key + 1, 0)]);
+            for wanted in near.chain([(0, 0), (1 << 63, 0), (u64::MAX, 0)]) {
+                assert_eq!(
+                    super::rows_before(&rows, wanted),
+                    rows.partition_point(|it| *it < wanted)
+                );
+            }
+        }
     }
 }

@@ -10,8 +10,9 @@
 
 use crate::{
     Account, State,
-    books::{self, POOL, QUOTAS, USAGE},
-    registry::brake::Tally,
+    books::{self, BRAKE_LOGS, POOL, QUOTAS, USAGE},
+    registry::{brake::Tallies, redirections::Gauge},
+    update::Refusal,
     update::limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -107,8 +108,8 @@ pub struct Usage {
     /// The steady time by which its rate has covered what it has read and written of large
     /// delegations.
     rewrites_paid_ms: u64,
-    #[borsh(serialize_with = "Tally::write_last", deserialize_with = "Tally::read_last")]
-    pub(crate) deletions: Tally,
+    /// It is encoded last, and takes the rest of the input.
+    pub(crate) tallies: Tallies,
 }
 
 impl Usage {
@@ -138,6 +139,8 @@ pub(crate) struct Budget {
     usage: Usage,
     /// As the books have it.
     written: Usage,
+    /// It is read for the first update that redirects a name.
+    gauge: Option<Gauge>,
 }
 
 impl Budget {
@@ -145,7 +148,14 @@ impl Budget {
         let is_pooled =
             owner != Owner::REGISTRY && books(&books::owner_key(QUOTAS, owner)).is_none();
         let usage = Usage::of(books, owner);
-        Self { owner, quota: Quota::of(books, owner), is_pooled, usage, written: usage }
+        Self {
+            owner,
+            quota: Quota::of(books, owner),
+            is_pooled,
+            usage,
+            written: usage,
+            gauge: None,
+        }
     }
 
     pub fn change(&mut self, pool: &mut Pool, change: impl FnOnce(&mut Usage)) {
@@ -206,8 +216,24 @@ impl Budget {
         *paid_ms = steady_ms.max(*paid_ms) + bytes.div_ceil(REWRITE_BYTES_PER_MS);
     }
 
-    pub fn deletions(&mut self) -> &mut Tally {
-        &mut self.usage.deletions
+    /// Counts an update against the brake and the limit on redirections, unless one of them refuses it.
+    pub fn admit(
+        &mut self,
+        books: &mut Overlay,
+        steady_ms: u64,
+        net_deletions: i64,
+        redirections: i64,
+    ) -> Result<(), Refusal> {
+        let Self { owner, usage: Usage { tallies, .. }, gauge, .. } = self;
+        let read = || Gauge::read(books, &tallies.redirections, *owner, steady_ms);
+        let mut gauge = (redirections > 0).then(|| gauge.get_or_insert_with(read));
+        let is_refused = gauge.as_mut().is_some_and(|it| it.refuses(books, redirections));
+        Refusal::TooManyRedirections.unless(!is_refused)?;
+        Refusal::Braked.unless(tallies.deletions.admit(books, *owner, steady_ms, net_deletions))?;
+        if let Some(gauge) = gauge {
+            gauge.count(books, &mut tallies.redirections, redirections);
+        }
+        Ok(())
     }
 
     /// An update that adds nothing is never refused for the quota.
@@ -240,7 +266,13 @@ fn deletions_left<'a>(
     owner: Owner,
     steady_ms: u64,
 ) -> i64 {
-    let used = || Usage::of(books, owner).deletions.in_last_hour(books, owner, steady_ms);
+    let used = || {
+        Usage::of(books, owner).tallies.deletions.in_last_hour(
+            books,
+            (BRAKE_LOGS, owner),
+            steady_ms,
+        )
+    };
     let limit = crate::DeletionLimit::of(books, Some(owner)).per_hour(books);
     limit.map_or(i64::MAX, |limit| (limit as i64 - used()).max(0))
 }

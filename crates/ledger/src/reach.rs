@@ -119,6 +119,7 @@ impl Reach<'_> {
             | Action::SetSerialPeriod { .. }
             | Action::SetRole { .. }
             | Action::SetBrake { .. }
+            | Action::LimitRedirections { .. }
             | Action::RaiseSerial { .. } => {}
         }
         Some(())

@@ -9,18 +9,20 @@
 //! renewed in one version (`journal/bug-393-denials-wait.md`).
 //!
 //! After a short outage the walk catches up in small steps, which delay no update. After a long one
-//! it is *urgent*: every version renews the apex, and leaders ask for batches as large as those of
-//! the first signing.
+//! it is *urgent*: every version renews the apex, and leaders ask for large batches, as they do in
+//! the first signing and in a rollover (`journal/signing-a-range.md`).
 
 use crate::Settings;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_zone::{
-    Draft,
-    trie::{Key, Prefix},
-};
+use septet_zone::{Draft, trie::Key};
 
-/// Leaves in one batch of the first signing or of an urgent renewal: about a fifth of a CPU-second.
-const BATCH_LEAVES: usize = 2048;
+/// Leaves in one batch of an urgent renewal or a rollover: about a fifth of a CPU-second.
+pub(crate) const BATCH_LEAVES: usize = 2048;
+/// No update waits behind a batch of the first signing. So that of a large zone has up to so many
+/// leaves, and fifty blocks a second order more than eight cores can sign.
+const MAX_FIRST_LEAVES: usize = 4 * BATCH_LEAVES;
+/// A smaller zone still has so many batches, which keeps all stages busy.
+const MIN_FIRST_BATCHES: usize = 32;
 /// The most leaves renewed in a version whose block asks for no batch.
 const STEP_LEAVES: usize = 256;
 /// Such a version renews one leaf for each millisecond since the last, and may always renew so many.
@@ -72,22 +74,19 @@ struct Backlog {
 }
 
 impl Renewal {
-    /// Whether leaders should set [`Block::sign_more`](crate::Block::sign_more).
+    /// Whether it takes the batch that [`Block::sign_more`](crate::Block::sign_more) offers.
     pub fn wants_batches(&self) -> bool {
         !self.whole || self.urgent.is_some()
     }
 
-    /// Whether the first signing has passed every name under `prefix`.
-    pub fn has_signed(&self, prefix: Prefix) -> bool {
-        self.whole || (prefix.first() < self.cursor && !prefix.contains(&self.cursor))
-    }
-
-    /// Marks the next batch of the first signing.
-    pub(crate) fn sign_first(&mut self, zone: &mut Draft, time_ms: u64) {
+    /// Marks the next batch of the first signing, for a zone of so many `delegations`.
+    pub(crate) fn sign_first(&mut self, zone: &mut Draft, delegations: u64, time_ms: u64) {
         if self.lap_ms == 0 {
             self.lap_ms = time_ms;
         }
-        let next = zone.renew(&self.cursor, None, BATCH_LEAVES);
+        let leaves =
+            (delegations as usize / MIN_FIRST_BATCHES).clamp(BATCH_LEAVES, MAX_FIRST_LEAVES);
+        let next = zone.renew(&self.cursor, None, leaves);
         self.whole = next.is_none();
         self.cursor = next.unwrap_or_default();
     }

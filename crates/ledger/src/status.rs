@@ -74,7 +74,11 @@ pub struct Status {
     pub odometer_s: Option<u64>,
     /// How far its wall clock is ahead of the log's date, if it has seen the log move.
     pub skew_ms: Option<i64>,
-    /// The sites that have lost their turns as leader.
+    /// The site that proposes the blocks, as of the last one that it has executed. An old level has none.
+    pub chair: Option<Site>,
+    /// The site that proposes one block if that chair fails.
+    pub deputy: Option<Site>,
+    /// The sites that are benched, since they have failed as the chair.
     pub not_leading: Vec<Site>,
     /// The sites that it does not hear.
     pub silent: Vec<Site>,
@@ -98,11 +102,13 @@ pub struct Status {
     pub frozen: bool,
     /// How many keys the deletion brake has [refused lately](crate::State::braked).
     pub braked_keys: u32,
+    /// How many keys have [made a mass change lately](crate::State::mass_changers), or were refused one.
+    pub mass_changing_keys: u32,
     /// The Unix time at which this incarnation made its keys.
     pub born_s: Option<u64>,
     /// How far its warden has come with its successor, if there is one.
     pub recovery: Option<String>,
-    /// The size of its newest stored version, both zone and books.
+    /// The size of its newest stored version, both zone and books. A zone in segments counts as it lies there.
     pub state_bytes: u64,
     /// The names in that version's zone.
     pub names: u64,
@@ -170,7 +176,7 @@ impl Status {
         self.memory_percent >= 100
     }
 
-    /// At its peak a replica needs about so many percent of `state_bytes`.
+    /// At its peak a replica needs at most about so many percent of `state_bytes`.
     pub const PEAK_MEMORY_PERCENT: u64 = 160;
 }
 

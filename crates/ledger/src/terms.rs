@@ -14,6 +14,23 @@ pub struct Terms {
 impl Terms {
     /// Each view has another leader.
     pub const ROTATING: Self = Self { length: 1, window: 0 };
+    /// A chair's term could last for months. At a block every 12 ms, the window covers a round trip of 384 ms.
+    pub const STABLE: Self = Self { length: 1 << 30, window: 32 };
+
+    /// The number of the term that `view` is in, counted from 0.
+    pub fn number(self, view: u64) -> u64 {
+        view.saturating_sub(1) / self.length
+    }
+
+    /// Whether the leader of `view` may go on for its whole term. Any other has only the term's first view.
+    pub fn has_chair(self, view: u64) -> bool {
+        self.length > 1 && Self::is_chaired(self.number(view))
+    }
+
+    /// Every other term is a deputy's.
+    pub(crate) fn is_chaired(number: u64) -> bool {
+        number.is_multiple_of(2)
+    }
 
     /// The first view of the term that `view` is in. View 0 is the epoch's anchor, and a term by itself.
     pub fn start(self, view: u64) -> u64 {
@@ -34,7 +51,7 @@ impl Terms {
 impl Affairs {
     /// Those of the epoch that it is in.
     pub fn terms(&self) -> Terms {
-        Terms::ROTATING
+        self.schedule.terms()
     }
 }
 

@@ -167,6 +167,7 @@ impl Log {
             heritage: None,
             serial_period: SerialPeriod::OFF,
             algorithm: None,
+            rights: Default::default(),
             settings: Settings { signature_lifetime_s: Self::LIFETIME_S, ..Settings::default() },
         };
         amend(&mut genesis);
@@ -316,9 +317,10 @@ impl Log {
     pub fn append(&mut self, fill: impl FnOnce(&mut Block)) -> Option<Executed> {
         self.time_ms += 10;
         let last = self.ledger.progress();
+        let previous = self.blocks.last().map(Finalized::block).filter(|it| it.epoch == last.epoch);
         let mut block = Block {
             epoch: last.epoch,
-            view: last.height + 1,
+            view: previous.map_or(last.height, |it| it.view) + 1,
             height: last.height + 1,
             parent: last.digest,
             time_ms: self.time_ms,

@@ -8,10 +8,10 @@ use crate::{books, census, legacy};
 use borsh::{BorshDeserialize, BorshSerialize};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Delegation, Draft, Leaf, Name, Owner, Place, Record,
+    Delegation, Draft, Leaf, Name, Owner, Place, Record, Replacement,
     leaf::Glue,
     marks::{Holds, Marked, Marks},
-    names::suffixes,
+    names::{path, suffixes},
     trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
     undelegated::{Attached, MAX_HOSTS, Undelegated},
 };
@@ -37,7 +37,7 @@ pub(crate) struct Entry {
     pub marks: Marks,
 }
 
-fn key(name: &[u8]) -> Key {
+pub(crate) fn key(name: &[u8]) -> Key {
     books::name_key(books::UNDELEGATED, name)
 }
 
@@ -99,7 +99,7 @@ impl Entry {
     pub fn has_no_other_branch(&self, zone: &Draft) -> bool {
         let leaves =
             Vec::from_iter(self.ways_to_hosts().into_iter().filter_map(|it| zone.leaf(it)));
-        let children: usize = leaves.iter().map(|leaf| leaf.children() as usize).sum();
+        let children: usize = leaves.iter().map(|leaf| zone.children(leaf) as usize).sum();
         children == leaves.len().saturating_sub(1)
     }
 
@@ -210,9 +210,10 @@ pub(crate) fn is_served(books: &Overlay, zone: &Draft, host: &[u8]) -> bool {
 
 /// The delegation of the held name that `host` is at or below.
 pub(crate) fn held_above<'a>(books: &'a Overlay, host: &[u8], origin: &Name) -> Option<&'a [u8]> {
-    for name in Vec::from_iter(upwards(&to_name(host), origin)).iter().rev() {
-        match Entry::read(books, name.as_slice()) {
-            entry if entry.marks.holds.any() => return held(books, name.as_slice()),
+    let labels = suffixes(host).count().saturating_sub(origin.label_count());
+    for name in path(host, suffixes(host).nth(labels)?) {
+        match Entry::read(books, name) {
+            entry if entry.marks.holds.any() => return held(books, name),
             Entry { below: 0, .. } => break,
             _ => {}
         }
@@ -221,17 +222,22 @@ pub(crate) fn held_above<'a>(books: &'a Overlay, host: &[u8], origin: &Name) -> 
 }
 
 /// As [`Draft::set_delegation`], and keeps the census.
-///
-/// Rule: a held name's glue is served for as long as a delegation in the DNS uses it. So that does not
-/// depend on the order of updates, and no other address below a held name becomes a signed answer.
 pub(crate) fn set_delegation(
     books: &mut Overlay,
     zone: &mut Draft,
     cut: &Name,
     new: Option<Delegation>,
 ) {
-    let hosts = census::count(books, zone, cut, new.as_ref());
-    zone.set_delegation(cut, new);
+    replace(books, zone, cut, zone.prepare(cut, new));
+}
+
+/// The same for [`Draft::replace`].
+///
+/// Rule: a held name's glue is served for as long as a delegation in the DNS uses it. So that does not
+/// depend on the order of updates, and no other address below a held name becomes a signed answer.
+pub(crate) fn replace(books: &mut Overlay, zone: &mut Draft, cut: &Name, new: Replacement) {
+    let hosts = census::count(books, zone.origin(), cut, zone.leaves_of(&new));
+    zone.replace(new);
     hosts.iter().for_each(|host| serve_held_glue(books, zone, host));
 }
 

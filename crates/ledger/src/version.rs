@@ -150,14 +150,16 @@ impl State {
         if heritage.is_none() && !legacy::blocks::begins_without_brake(progress.level) {
             entries.insert(DeletionLimit::key(None), Some(books::encode(&DeletionLimit::Standard)));
         }
-        for (registrar, number) in cluster.genesis.registrars.iter().zip(1..) {
+        let crate::Genesis { registrars, rights, .. } = &cluster.genesis;
+        rights.write(&mut entries, registrars);
+        for (registrar, number) in registrars.iter().zip(1..) {
             let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");
             let account = Account {
                 owner: Owner(number),
                 registrar: registrar.clone(),
                 dates_before_key: Default::default(),
                 earlier_keys: Vec::new(),
-                suspended: false,
+                suspended: rights.keys.get(&registrar.name).is_some_and(|it| it.suspended),
             };
             entries.insert(books::account_key(&signer), Some(books::encode(&account)));
         }

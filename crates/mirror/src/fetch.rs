@@ -2,7 +2,7 @@
 //! only where their hashes differ from the sealed ones.
 
 use crate::link::{self, Receiver, Sender};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use commonware_runtime::{Sink, Stream};
 use futures::{StreamExt as _, channel::mpsc, future::try_join};
@@ -11,11 +11,13 @@ use septet_protocol::{
     encode,
     mirror::{ToMirror, ToReplica},
 };
-use septet_zone::trie::{Hash, Prefix, Subtree, Trie};
+use septet_zone::trie::{Hash, MIN_PACKED_BYTES, Prefix, Subtree, Trie};
 use std::collections::VecDeque;
 
 /// A changed leaf costs both ends the digests of its whole part, so parts are smaller than between sites.
 const PART_BYTES: usize = 64 << 10;
+/// The same where the mirror has nothing of a large zone. It keeps such a part as it comes, and a larger one packs better.
+const WHOLE_BYTES: usize = 1 << 20;
 /// A mirror that has more entries in a part sends no digests, and gets all of it.
 const MAX_DIGESTS: usize = 1_024;
 /// The longest message from a mirror.
@@ -33,6 +35,13 @@ pub fn part(zone: &Trie, prefix: Prefix, digests: &[u64]) -> ToMirror {
             ToMirror::Patch(stale, chunk)
         }
     }
+}
+
+/// The same to [`ToReplica::Whole`].
+pub fn whole(zone: &Trie, prefix: Prefix) -> ToMirror {
+    let most = if zone.size_bytes() >= MIN_PACKED_BYTES { WHOLE_BYTES } else { PART_BYTES };
+    let outline = outline_if_large(zone, prefix, most);
+    outline.map_or_else(|| ToMirror::Patch(Vec::new(), zone.part(prefix)), ToMirror::Outline)
 }
 
 /// Turns `zone` into the one with `root`. After a failure it has the parts that came until then.
@@ -54,6 +63,15 @@ pub async fn fetch(
     try_join(descend(zone, root, on_part, requests, receiver), writing).await.map(drop)
 }
 
+fn request(zone: &Trie, prefix: Prefix, wanted: &Hash) -> ToReplica {
+    let digests = Vec::from_iter(zone.digests(prefix, wanted).take(MAX_DIGESTS));
+    match digests.len() {
+        0 => ToReplica::Whole(prefix),
+        MAX_DIGESTS => ToReplica::Part(prefix, Vec::new()),
+        _ => ToReplica::Part(prefix, digests),
+    }
+}
+
 async fn descend(
     zone: &mut Trie,
     root: Hash,
@@ -67,24 +85,27 @@ async fn descend(
             && let Some((prefix, hash)) = wanted.pop()
         {
             if zone.hash_of(prefix) != hash {
-                let digests = Vec::from_iter(zone.digests(prefix, &hash).take(MAX_DIGESTS));
-                let digests = if digests.len() < MAX_DIGESTS { digests } else { Vec::new() };
-                asked.push_back((prefix, hash, digests.is_empty()));
-                requests.unbounded_send(encode(&ToReplica::Part(prefix, digests)))?;
+                let request = request(zone, prefix, &hash);
+                requests.unbounded_send(encode(&request))?;
+                asked.push_back((prefix, hash, request));
             }
         }
-        let Some((prefix, hash, is_whole)) = asked.pop_front() else { return Ok(()) };
+        let Some((prefix, hash, request)) = asked.pop_front() else { return Ok(()) };
         match link::receive(receiver).await? {
             ToMirror::Outline(it) if it.parts().len() > 1 && it.describes(prefix, &hash) => {
                 wanted.extend(it.parts());
             }
-            ToMirror::Patch(stale, chunk) if Subtree::is_within(PART_BYTES, &chunk) => {
-                let part = match is_whole {
-                    true => Subtree::decode(prefix, &chunk, zone.salt())?,
-                    false => zone.patched(prefix, &stale, &chunk)?,
+            ToMirror::Patch(stale, chunk) => {
+                let part = match request {
+                    ToReplica::Part(..) if !Subtree::is_within(PART_BYTES, &chunk) => None,
+                    ToReplica::Part(_, digests) if digests.is_empty() => {
+                        Subtree::decode(prefix, &chunk, zone.salt()).ok()
+                    }
+                    ToReplica::Part(..) => zone.patched(prefix, &stale, &chunk).ok(),
+                    _ => Subtree::receive((prefix, hash), chunk.into(), zone.salt(), WHOLE_BYTES),
                 };
-                ensure!(part.hash() == hash, "it sends a part that is not the sealed one");
-                *zone = zone.graft(part);
+                let part = part.filter(|it| it.hash() == hash);
+                *zone = zone.graft(part.context("it sends a part that is not the sealed one")?);
                 on_part(zone);
             }
             _ => bail!("it sends something else than the part that was asked for"),

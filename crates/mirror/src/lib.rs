@@ -14,6 +14,7 @@ mod feed;
 mod fetch;
 mod link;
 mod mirror;
+mod repack;
 
 pub use feed::Feed;
 pub use link::feed_address;

@@ -3,6 +3,7 @@
 use crate::{
     fetch::fetch,
     link::{self, Handshake, Receiver, Sender, feed_address},
+    repack::keep_packed,
 };
 use anyhow::{Context as _, Result, bail, ensure};
 use commonware_macros::select;
@@ -240,6 +241,13 @@ impl Mirror {
                 }
             });
         }
+        let mirror = self.clone();
+        ctx.child("repack").dedicated().spawn(move |ctx| async move {
+            let in_use = |state: &mut State| {
+                Some(state.newest_leaves()).filter(|_| !state.is_fetching.contains(&true))
+            };
+            keep_packed(&ctx, || mirror.state.with(in_use)).await;
+        });
         let watching = async {
             loop {
                 ctx.sleep(LOOK_AGAIN).await;

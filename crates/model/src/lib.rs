@@ -1,4 +1,4 @@
-//! Models whose every reachable state is visited. docs/models.md says what they cover.
+//! Models whose every reachable state is visited. crates/model/README.md says what they cover.
 #![cfg(feature = "check")]
 
 pub mod flushes;

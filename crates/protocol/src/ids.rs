@@ -7,7 +7,7 @@ use septet_ledger::Site;
 pub type Identity = [u8; 32];
 
 /// The sender of a message.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Peer {
     /// Its site.
     pub site: Site,

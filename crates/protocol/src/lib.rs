@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`wire`] | the messages on links and on transfer ports |
 //! | [`timing`] | every timeout, derived from the delays between the sites |
-//! | [`pacemaker`] | when a replica times out in a view, and which leaders it accuses |
+//! | [`pacemaker`] | when a replica quits a leader's term |
 //! | [`leases`] | the read leases, which let a site answer queries without asking its peers |
 //! | [`outage`] | the pledges, which decide what a site may serve when no site has a lease |
 //! | [`publication`] | the view that queries see, and the updates that may be acknowledged, by those two |

@@ -2,23 +2,18 @@
 //! the slack. docs/latency.md has the argument that leads from them to [`Timing::bound`].
 
 use septet_ledger::{
-    Cluster, Delays, OrderedDelays, Settings, Site, Version,
+    Cluster, Delays, OrderedDelays, Settings, Site, Terms, Version,
     handover::{SERVING_LIMIT, retirement_limit},
 };
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-/// The most that one view's overrun counts for. The back-off adds twice that to a timeout.
+/// The most that one term's overrun counts for. The back-off adds twice that to a deadline.
 pub const MAX_OVERRUN: Duration = Duration::from_secs(6);
-/// The same while views fail because the sites' dates differ, which more time would not cure.
+/// The same while terms fail because the sites' dates differ, which more time would not cure.
 pub const MAX_OVERRUN_IF_DATES_DIFFER: Duration = Duration::from_secs(1);
 /// The most that the back-off adds to the wait for a leader that is silent or behind. The slowness
 /// that raised it may be over, and two such leaders in a row must cost less than 10 s.
 pub const MAX_EXTRA_SILENCE: Duration = Duration::from_secs(4);
-
-/// A site's return ends the throttle's pause after each of these times. The second is for a site
-/// that had not caught up by the first. Updates must be saved again within 10 s.
-pub const PAUSES_END_AFTER_RETURN: [Duration; 2] =
-    [Duration::from_millis(250), Duration::from_secs(5)];
 
 /// The most by which a lease is stretched for routes that have outgrown the table of delays. With
 /// the default table that covers a round trip of 390 ms.
@@ -27,12 +22,14 @@ pub const MAX_STRETCH: Duration = Duration::from_millis(340);
 /// Tables whose one-way delays differ by less than this count as even.
 const MIN_UNEVENNESS: Duration = Duration::from_millis(5);
 
+/// The least gap between blocks where a round trip is longer than the slack, from 100 updates a second.
+/// An update waits for half of it. At half the gap it would gain 4 ms of at least 120, for twice the blocks.
+const FAR_GAP: Duration = Duration::from_millis(20);
+
 /// Updates are passed on to peers in batches, this often.
 pub const GOSSIP_PERIOD: Duration = Duration::from_millis(10);
 /// A registrar's oldest updates are passed on again after this long.
 pub const GOSSIP_AGAIN_MS: u64 = 500;
-/// Of the updates whose senders ask every site, one in this time is passed on at once.
-pub const GOSSIP_SAMPLE_MS: u64 = 100;
 /// An update is passed on so long before it is due, so a registrar's backlog takes no more of the
 /// links than its share of the blocks does.
 pub const GOSSIP_AHEAD: Duration = Duration::from_millis(100);
@@ -53,10 +50,9 @@ pub struct Timing {
     pub delay: Duration,
     /// What a timeout allows for all that is not distance: flushes, computing and jitter.
     pub slack: Duration,
-    /// How long a leader of a busy cluster waits for something to propose.
+    /// How often a replica looks again at something that it waits for.
     pub pace: Duration,
-    /// How long a leader of an idle cluster waits for something to propose. Between far sites the
-    /// delays keep views rare enough, and the 2 s leave no room for it.
+    /// How long a chair waits for something to propose, before it proposes an empty block.
     pub idle: Duration,
     /// How long after a quorum's votes another vote may come, before its site is sent the block.
     pub straggler: Duration,
@@ -122,7 +118,7 @@ impl Timing {
             delay: of(0, 1),
             slack,
             pace: of(25, 0),
-            idle: of(200, 0).saturating_sub(of(0, 2)).clamp(of(25, 0), of(100, 0)),
+            idle: of(100, 0),
             straggler: of(10, 0),
             exchange: of(200, 8),
             retry: of(50, 3),
@@ -164,15 +160,34 @@ impl Timing {
         Self::new(&cluster.genesis.settings).under(version.state().affairs.delays.as_deref())
     }
 
-    /// The least time from one block to the next, since Simplex has no pace of its own. It counts
-    /// from the proposal before, and so adds nothing between sites that are half of it apart. Between
-    /// nearer ones it exceeds the pace only by what the timeouts allow for distance.
-    pub fn block_gap(&self, updates_per_s: u32, turnaround: Duration) -> Duration {
-        let longest = (2 * self.pace).min(self.pace + self.delays.shortest_round_trip());
-        let shortest = turnaround.clamp(Duration::from_millis(8), self.pace);
+    /// Whether some round trip is longer than the slack, so that distance takes more time than all else.
+    pub fn is_far(&self) -> bool {
+        2 * self.delay > self.slack
+    }
+
+    /// The least time from one block to the next, since Simplex has no pace of its own.
+    ///
+    /// Between near sites a block's `turnaround` shows whether the cores are short. Between far ones
+    /// it is mostly distance. The gap then spreads Simplex's window over a round trip, and becomes [`FAR_GAP`]
+    /// with the rate of all updates, `all_per_s`. Beyond that only `updates_per_s` counts, which no one registrar can raise.
+    pub fn block_gap(
+        &self,
+        [updates_per_s, all_per_s]: [u32; 2],
+        turnaround: Duration,
+    ) -> Duration {
+        let spread = 2 * self.delay / Terms::STABLE.window as u32;
+        let far = if all_per_s < 100 { Duration::ZERO } else { FAR_GAP };
+        let shortest = if self.is_far() { spread.max(far) } else { turnaround };
+        let (shortest, longest) =
+            (shortest.clamp(Duration::from_millis(8), self.pace), self.longest_gap());
         // From some hundred updates a second every gap ends in a block, so the gap sets the cost.
         let steady = (updates_per_s * Duration::from_micros(60)).min(Duration::from_millis(12));
         (updates_per_s * Duration::from_micros(20)).max(steady).clamp(shortest, longest)
+    }
+
+    /// The most that [`Self::block_gap`] gives.
+    pub fn longest_gap(&self) -> Duration {
+        (2 * self.pace).min(self.pace + self.delays.shortest_round_trip())
     }
 
     /// How long a grant between two sites lasts. The holder counts it from one delay before it is
@@ -251,24 +266,20 @@ impl Timing {
         self.peak_lease + MAX_STRETCH
     }
 
-    /// How long site `me` waits for a proposal, beyond the leader's own wait for updates. The leader
-    /// enters the view at most one delay after `me`, and its proposal takes the same way back.
-    pub fn proposal_timeout(&self, me: Site, leader: Site) -> Duration {
-        self.delays.round_trip(me, leader) + self.slack
+    /// The slowest route of so many hops, at least one, between two sites.
+    pub fn hops(&self, count: u32, from: Site, to: Site) -> Duration {
+        let via = |site| self.hops(count - 1, from, site) + self.delays.one_way(site, to);
+        match self.delays.sites() {
+            _ if count <= 1 => self.delays.one_way(from, to),
+            Some(sites) => (1..=sites).map(via).max().unwrap_or_default(),
+            None => count * self.delay,
+        }
     }
 
-    /// As [`Self::proposal_timeout`], for the votes. A quorum may need any site's, since the
-    /// hostile ones can abstain.
-    pub fn view_timeout(&self, me: Site, leader: Site) -> Duration {
-        let via = |voter| self.delays.one_way(leader, voter) + self.delays.one_way(voter, me);
-        let votes = self.delays.sites().and_then(|sites| (1..=sites).map(via).max());
-        self.delays.one_way(me, leader) + votes.unwrap_or(2 * self.delay) + self.slack
-    }
-
-    /// All that one hostile leader can cost: its `wait` for updates, the timeout, and one delay for
-    /// the votes to nullify or the forwarded block.
-    pub fn longest_view(&self, wait: Duration) -> Duration {
-        wait + 4 * self.delay + self.slack + self.straggler
+    /// How long after site `me` has passed an update on it usually has an honest `chair`'s proposal of it,
+    /// at this `gap` between blocks.
+    pub fn turnaround(&self, me: Site, chair: Site, gap: Duration) -> Duration {
+        self.delays.round_trip(me, chair) + gap + self.slack / 2
     }
 
     /// How long a live peer can seem silent: from one renewal of leases to the next, and a round
@@ -284,8 +295,8 @@ impl Timing {
         self.renewal + (3 * round_trip + self.slack).max(Duration::from_millis(200))
     }
 
-    /// The most that earlier overruns count for once a view has succeeded on time. That covers lost
-    /// packets, and lets no hostile leader use the long timeouts that a partition called for.
+    /// The most that earlier overruns count for once a block is on time. That covers lost
+    /// packets, and lets no hostile leader use the long deadlines that a partition called for.
     pub fn overrun_once_on_time(&self) -> Duration {
         6 * self.delay + self.slack
     }
@@ -293,14 +304,12 @@ impl Timing {
     /// The longest time from an update's arrival to its third acknowledgment between handovers,
     /// whatever `faults` hostile sites do.
     pub fn bound(&self, faults: usize) -> Duration {
-        let (missed_view, ordering, publishing) = (2 * self.delay, 3 * self.delay, 3 * self.delay);
-        let hostile_views = faults as u32 * self.longest_view(self.idle);
-        missed_view + hostile_views + ordering + publishing + self.pace + 3 * self.slack
-    }
-
-    /// How long ordering may pause with an update still saved within 2 s, as far as the delays allow.
-    pub fn short_pause(&self, faults: usize) -> Duration {
-        Duration::from_secs(2).saturating_sub(self.bound(faults)).max(Duration::from_millis(250))
+        // Each hostile leader gets its deadline, a delay to bring the sites into one view, and one to quit.
+        let chair = GOSSIP_PERIOD + self.longest_gap() + 6 * self.delay + self.slack;
+        let deputy = 5 * self.delay + self.slack;
+        let hostile: Duration = [chair, deputy].into_iter().cycle().take(faults).sum();
+        // Failed leaders hold no leases, and a quiet holder costs less than a hostile leader.
+        hostile + 4 * self.delay + 2 * self.slack
     }
 
     /// When something was sent that came at `came_at`. Its date is of another site's clock, so it

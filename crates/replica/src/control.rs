@@ -35,7 +35,7 @@ impl Requests {
             Request::Ticket(ticket) => {
                 // If it proposes no block, the ticket must go to another.
                 let proposes = chain.is_in_force() && gate.disk_fault().get().is_none();
-                (proposes && mempool.post(*ticket)).then_some(Reply::Noted)
+                (proposes && mempool.announce(*ticket)).then_some(Reply::Noted)
             }
             Request::Mark(mark) => fitness::answer_mark(gate, keyring, mark, is_loading),
             // Scouts count the voters by this reply.

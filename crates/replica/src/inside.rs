@@ -4,8 +4,12 @@
 //! from the replica's runtime, so whatever is built on this also runs in the simulator.
 
 use crate::{
-    consensus::Blocks, hooks::VoterHooks, net::links::Bypass, outage::OutageState,
-    secrets::Keyring, votes::Scheme,
+    consensus::{Blocks, PeerHealth},
+    hooks::VoterHooks,
+    net::links::Bypass,
+    outage::OutageState,
+    secrets::Keyring,
+    votes::Scheme,
 };
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
@@ -36,6 +40,7 @@ pub struct Inside {
     pub(crate) outage: Arc<OutageState>,
     pub(crate) keyring: Arc<Keyring>,
     pub(crate) blocks: Arc<Blocks>,
+    pub(crate) health: Arc<PeerHealth>,
     pub(crate) bypass: Bypass,
     pub(crate) world: Box<dyn World>,
 }
@@ -114,6 +119,11 @@ impl Inside {
     /// Its cluster's timeouts.
     pub fn timing(&self) -> Timing {
         *self.node.timing
+    }
+
+    /// What stalled links and slow disks now add to its deadlines.
+    pub fn deadline_allowance(&self) -> Duration {
+        self.health.deadline_allowance()
     }
 
     /// As of the last block that it executed.

@@ -54,6 +54,7 @@ pub use attempt::ExecutionFailed;
 pub use dates::Confirmation;
 pub use hooks::VoterHooks;
 pub use inside::{Conduct, Inside};
+pub use net::frame;
 pub use node::{Config, Replica};
 pub use recovery::remains;
 pub use unfit::Unfit;

@@ -1,15 +1,19 @@
 //! `septet export`: the signed zone, checked against its seal.
 
 use crate::{
+    backup::Registrars,
     process::{log_to_stderr, note},
     progress::Progress,
-    staging::Staging,
+    scratch::ScratchFiles,
+    staging::{Fill, Staging},
 };
 use anyhow::{Context, Result};
-use septet_client::{Cluster, Fetched, Wanted};
+use septet_client::{Cluster, ExportError, Fetched, Wanted};
+use septet_warden::files;
+use septet_zone::{import::spill::Scratch as _, trie::Download};
 use std::{
     fs::File,
-    io::{self, BufWriter, IsTerminal},
+    io::{self, BufWriter, IsTerminal, Write},
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -18,6 +22,7 @@ use std::{
 /// The files in the folder of a backup.
 const ZONE: &str = "zone";
 const OWNERS: &str = "owners";
+const REGISTRARS: &str = "registrars";
 /// What ends the name of an export that is not proven to be current, and its exit status.
 const UNPROVEN: &str = "unproven";
 const UNPROVEN_STATUS: u8 = 2;
@@ -28,7 +33,7 @@ pub struct Options {
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// Write DIR/zone and DIR/owners, and print nothing. The last backup in DIR is replaced in one step
+    /// Write DIR/zone, DIR/owners and DIR/registrars, and print nothing. The last backup in DIR is replaced in one step
     #[arg(long, value_name = "DIR", conflicts_with = "owners")]
     backup: Option<PathBuf>,
     /// Also write who holds each delegation, as `genesis --owners` reads it
@@ -50,14 +55,15 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let Options { cluster, backup, owners, zonemd } = options;
     let cluster = Cluster::load(&cluster)?;
     if let Some(folder) = &backup {
-        let fit = Staging::beside(folder).and_then(|it| it.check_holds_only(&[ZONE, OWNERS]));
+        let fit =
+            Staging::beside(folder).and_then(|it| it.check_holds_only(&[ZONE, OWNERS, REGISTRARS]));
         fit.with_context(|| cannot_write(folder))?;
     }
     let (is_backup, path, mut progress) = (backup.is_some(), backup.or(owners), Progress::new());
     let show = move |done| progress.show("fetching the zone", Some(done));
     let wanted = Wanted { owners: path.is_some(), at_once: false };
     let before = septet_client::recent_changes(&cluster).map(|it| (it.stamp(), it.claim.height));
-    let mut zone = septet_client::fetch(&cluster, wanted, show)?;
+    let mut zone = fetch(&cluster, wanted, show)?;
     // A version that nobody vouches for may be older than the stamp, or of another history.
     let height = zone.snapshot.seal().claim.height;
     zone.snapshot.stamp = before.filter(|it| zone.is_fresh && it.1 <= height).map(|it| it.0);
@@ -103,11 +109,34 @@ pub fn run(options: Options) -> Result<ExitCode> {
     Ok(UNPROVEN_STATUS.into())
 }
 
-/// Puts a folder with both files in the place of the last backup.
+/// As [`septet_client::fetch`], but a large zone lies in scratch files.
+pub(crate) fn fetch(
+    cluster: &Cluster,
+    wanted: Wanted,
+    progress: impl FnMut(f64) + Send + 'static,
+) -> Result<Fetched, ExportError> {
+    let scratch = ScratchFiles::default();
+    let download = Download::with_progress(progress).keeping(Box::new(move |it| scratch.keep(it)));
+    septet_client::fetch_into(cluster, wanted, download)
+}
+
+/// Puts a folder with all files in the place of the last backup.
 pub(crate) fn write_backup(zone: &Fetched, zonemd: bool, staging: Staging) -> io::Result<()> {
     let owners = |file: &File| zone.write_owners(BufWriter::new(file));
     let records = |file: &File| write_zone(zone, zonemd, file);
-    staging.replace_folder([(ZONE, &records), (OWNERS, &owners)])
+    let text = Registrars::of(zone).as_ref().map(files::json_text).transpose()?;
+    let registrars = text.map(|text| move |mut file: &File| file.write_all(text.as_bytes()));
+    if registrars.is_none() {
+        note(
+            "warning: the site that sent the zone runs an earlier release, so this backup lacks \
+             the registrars' keys, roles and limits",
+        );
+    }
+    staging.replace_folder([
+        (ZONE, Some(&records)),
+        (OWNERS, Some(&owners)),
+        (REGISTRARS, registrars.as_ref().map(|it| it as Fill)),
+    ])
 }
 
 pub(crate) fn cannot_write(path: &Path) -> String {

@@ -1,6 +1,7 @@
 //! `septet genesis`: cards, a zone and registrars' public keys make a cluster's founding document.
 
 use crate::{
+    backup::{self, Registrars},
     founding_bundle::FoundingFiles,
     import::{self, Flaws},
     owners::{Owners, Strangers},
@@ -11,8 +12,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Delays, Genesis, Registrar, SerialPeriod, Settings, SiteCard, keys::Algorithm,
-    operators::Operator,
+    Delays, Genesis, SerialPeriod, Settings, SiteCard, keys::Algorithm, operators::Operator,
 };
 use septet_warden::files;
 use septet_zone::Name;
@@ -41,8 +41,13 @@ pub struct Options {
     #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
     cards: Vec<PathBuf>,
     /// The public K*.key file of each registrar
-    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    #[arg(required_unless_present = "restore_registrars")]
     registrars: Vec<PathBuf>,
+    /// A backup's file `registrars`, with their keys, roles and limits. A key in --registrars replaces
+    /// the one of the same name
+    #[arg(long, value_name = "FILE")]
+    restore_registrars: Option<PathBuf>,
     /// The public file of each of the three operators
     #[arg(long, value_name = "FILE", num_args = 3, required = true)]
     operators: Vec<PathBuf>,
@@ -119,12 +124,18 @@ pub fn run(options: Options) -> Result<()> {
     paths::ensure_free(out)?;
     if let Some(bundle) = &options.bundle {
         ensure!(!bundle.exists(), "{} exists: choose another --bundle", bundle.display());
+        let is_pipe = |path: &PathBuf| path.metadata().is_ok_and(|it| !it.is_file());
+        ensure!(
+            !options.owners.iter().chain([&options.zone]).any(is_pipe),
+            "--bundle reads the zone and the owners a second time, so they must be ordinary files"
+        );
     }
     let (cards, operators): (Vec<SiteCard>, _) =
         (paths::read_all(&options.cards)?, paths::read_all(&options.operators)?);
     let is_trial = cards.iter().zip(&options.cards).all(|(it, path)| is_of_trial(&it.host, path));
     let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
-    let registrars = registrars.collect::<Result<_>>()?;
+    let restored = Registrars::load(options.restore_registrars.as_deref(), origin)?;
+    let registrars = restored.with_keys(registrars.collect::<Result<_>>()?)?;
     let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
@@ -139,6 +150,7 @@ pub fn run(options: Options) -> Result<()> {
         genesis.registrars.len(),
         genesis.registrars[0].name
     ));
+    backup::note_rights(&genesis);
     if options.timing.serial_period.is_none() && !genesis.serial_period.is_off() {
         say(format_args!(
             "the sites are far apart, so the serial rises once in {}: see docs/serial.md",
@@ -159,7 +171,7 @@ pub fn run(options: Options) -> Result<()> {
 pub(crate) fn assemble(
     origin: &Name,
     mut sites: Vec<SiteCard>,
-    registrars: Vec<Registrar>,
+    Registrars { registrars, rights, .. }: Registrars,
     operators: Vec<Operator>,
     timing: &Timing,
 ) -> Result<Genesis> {
@@ -172,6 +184,7 @@ pub(crate) fn assemble(
         sites,
         registrars,
         operators,
+        rights,
         heritage: None,
         algorithm: timing.algorithm.filter(|algorithm| *algorithm != Algorithm::Ed25519),
         serial_period: timing.serial_period.unwrap_or(SerialPeriod::suited_to(&settings)),

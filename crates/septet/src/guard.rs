@@ -1,20 +1,15 @@
 //! `septet guard`: serves the zone to local resolvers, from replicas that it does not trust.
 
-use crate::process::{log_to_stderr, say};
+use crate::{
+    metrics_port::serve_metrics,
+    process::{log_to_stderr, say},
+};
 use anyhow::{Context, Result, ensure};
-use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use septet_client::{
     Cluster, RECENT, RegistrarKey,
     guard::{self, Config, Guard, TsigKey},
 };
-use septet_server::Entrance;
-use std::{
-    net::{SocketAddr, TcpListener},
-    num::NonZeroUsize,
-    path::PathBuf,
-    sync::Arc,
-    thread,
-};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Each holds a connection at every site, so more must be asked for.
@@ -110,12 +105,8 @@ async fn serve(config: Config, metrics: Option<SocketAddr>) -> Result<()> {
     let (origin, sites) = (config.cluster.origin.clone(), config.cluster.replicas.len());
     let guard = Arc::new(Guard::start(config)?);
     if let Some(address) = metrics {
-        let listener = TcpListener::bind(address).and_then(Entrance::of_listener);
-        let listener = listener.with_context(|| format!("cannot serve metrics on {address}"))?;
         let guard = guard.clone();
-        let page = async move || ([(CONTENT_TYPE, Guard::METRICS_TYPE)], guard.metrics());
-        let routes = Router::new().route("/metrics", get(page));
-        tokio::spawn(septet_replica::process::serve_http(listener, routes, |_| false));
+        serve_metrics(address, move || guard.metrics())?;
     }
     guard.ready().await;
     let (origin, address, in_reach) =

@@ -1,6 +1,8 @@
 //! Reads a zone file, for each of the commands that need one.
 
-use crate::{marked::Misfits, owners::Owners, process::note, progress::Metered};
+use crate::{
+    marked::Misfits, owners::Owners, process::note, progress::Metered, scratch::ScratchFiles,
+};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use septet_ledger::Level;
@@ -8,7 +10,7 @@ use septet_server::text_file;
 use septet_zone::{
     Imported, Name,
     frame::HIDDEN_AS_GLUE,
-    import::{Note, import_to_compare, import_with_flaw},
+    import::{Note, OnUnusable, import_with},
     marks::{Marked, Marks},
     undelegated::Undelegated,
 };
@@ -79,7 +81,8 @@ pub(crate) fn from_file(
     Ok(zone)
 }
 
-fn open(path: &Path) -> Result<impl BufRead> {
+/// A text file, or a pipe, with a progress bar.
+pub(crate) fn open(path: &Path) -> Result<impl BufRead> {
     let name = path.display().to_string();
     let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
     let size_bytes = file.metadata()?.len();
@@ -98,8 +101,12 @@ pub(crate) struct Parts {
 pub(crate) fn parts_of(path: &Path, origin: &Name, owners: &Owners) -> Result<Parts> {
     let (mut parts, flaw) = read(open(path)?, &path.display().to_string(), origin, owners)?;
     flaw.map_or(Ok(()), Err)?;
-    let is_usual =
-        |it: &Note| matches!(it, Note::Dropped(_) | Note::NewKey | Note::OrphanGlue { .. });
+    let is_usual = |it: &Note| {
+        matches!(
+            it,
+            Note::Dropped(_) | Note::NewKey | Note::OrphanGlue { .. } | Note::OwnServers { .. }
+        )
+    };
     parts.zone.notes.retain(|it| !is_usual(it));
     Ok(parts)
 }
@@ -111,9 +118,9 @@ fn read(
     owners: &Owners,
 ) -> Result<(Parts, Option<anyhow::Error>)> {
     check_is_text(&mut text, name)?;
-    let import = if owners.is_to_compare { import_to_compare } else { import_with_flaw };
-    let (mut zone, flaw) = import(origin, name, &mut text, |cut: &Name| owners.owner_of(cut))?;
-    drop(text); // and with it the progress bar
+    let on_unusable = if owners.is_to_compare { OnUnusable::List } else { OnUnusable::Stop };
+    let (owner_of, scratch) = (|cut: &Name| owners.owner_of(cut), ScratchFiles::default());
+    let (mut zone, flaw) = import_with(origin, name, text, owner_of, on_unusable, &scratch)?;
     owners.check_version(&zone)?;
     let (mut undelegated, mut marked, mut misfits) = (Vec::new(), Vec::new(), Misfits::default());
     if owners.level >= Level::V7 {

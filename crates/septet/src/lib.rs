@@ -4,17 +4,21 @@
 //! start their children from the current executable, as `site ...`, `mirror ...` and `replica ...`, so
 //! that executable must route those subcommands to [`site::run`], [`mirror::run`] and [`replica::run`].
 
+mod backup;
 pub mod cluster_file;
 pub mod discretion;
 pub mod export;
+pub mod follow;
 mod founding_bundle;
 pub mod genesis;
 pub mod guard;
 pub mod help;
 pub mod history;
 mod import;
+mod listings;
 pub mod log;
 mod marked;
+mod metrics_port;
 pub mod mirror;
 pub mod operator;
 mod owners;
@@ -28,6 +32,8 @@ pub mod rescue;
 mod rollback;
 mod roster;
 mod scout;
+mod scratch;
+pub mod show;
 pub mod site;
 mod staging;
 pub mod stamp;
@@ -35,6 +41,7 @@ pub mod status;
 pub mod sync;
 mod text;
 mod undelegated;
+pub mod undo;
 pub mod up;
 pub mod update;
 pub mod wait_for_clock;

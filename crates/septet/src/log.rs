@@ -47,7 +47,7 @@ pub struct Options {
     json: bool,
 }
 
-fn parse_since(text: &str) -> Result<SystemTime, &'static str> {
+pub(crate) fn parse_since(text: &str) -> Result<SystemTime, &'static str> {
     let before_now = |age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH);
     (humantime::parse_duration(text).map(before_now).ok())
         .or_else(|| parse_date(text))

@@ -3,8 +3,9 @@
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use septet::{
-    cluster_file, export, genesis, guard, help, history, log, mirror, operator, process, receipt,
-    registrar, replica, rescue, site, stamp, status, sync, up, update, wait_for_clock,
+    cluster_file, export, follow, genesis, guard, help, history, log, mirror, operator, process,
+    receipt, registrar, replica, rescue, show, site, stamp, status, sync, undo, up, update,
+    wait_for_clock,
 };
 use septet_follower::Honest;
 use std::{
@@ -26,6 +27,8 @@ enum Command {
     Up(up::Options),
     /// Send an nsupdate script from standard input, and print each outcome
     Update(update::Options),
+    /// Keep the cluster equal to a hidden primary, by NOTIFY, IXFR and AXFR
+    Follow(follow::Options),
     /// Make the cluster match a zone file, with one update for each name that differs
     Sync(sync::Options),
     /// Print the line that starts a file for `sync`, before its data is read
@@ -58,6 +61,10 @@ enum Command {
     History(history::Options),
     /// List changes with their old and new records, by name, registrar or time
     Log(log::Options),
+    /// Print a name's records, owner, holds and lock, proven under a seal
+    Show(show::Options),
+    /// Take back one registrar's changes, and leave what others have changed since
+    Undo(undo::Options),
     /// Write the genesis file, which defines a new cluster, from public files
     Genesis(genesis::Options),
     /// Write cluster.json for clients, once the sites have made the zone key
@@ -94,6 +101,9 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(options) => up::run(options, &|_, _| Ok(Vec::new()), &|| Ok(()))?,
         Command::Update(options) => return update::run(options),
+        Command::Follow(options) => follow::run(options)?,
+        Command::Show(options) => return show::run(options),
+        Command::Undo(options) => return undo::run(options),
         Command::Sync(options) => return sync::run(options),
         Command::Stamp(options) => stamp::run(options)?,
         Command::Receipt(command) => receipt::run(command)?,

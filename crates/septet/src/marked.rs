@@ -4,10 +4,10 @@ use crate::owners::Owners;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Draft, Imported, Leaf, Name, Note, Owner, Place, Record, loadable,
+    Draft, Imported, Leaf, Name, Node, Note, Owner, Place, Record, loadable,
     marks::Marked,
     names, rules,
-    undelegated::{Undelegated, hosts_by_name},
+    undelegated::{Undelegated, hosts_by_name, own_leaves},
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -81,7 +81,8 @@ pub(crate) fn apply_holds(
             && !draft.leaf(it.name.as_slice()).is_some_and(|it| it.is_delegation())
     };
     held.retain(|it| !(owners.is_to_compare && is_bare(it)));
-    let (as_read, hosts) = (draft.clone(), hosts_by_name(draft.leaves()));
+    let hosts = hosts_by_name(own_leaves(&draft).iter().map(|it| Leaf::new(it)));
+    let as_read = draft.clone();
     for it in &mut held {
         let notes = owners.is_as_exported().then_some(&mut zone.notes);
         match withdraw(&mut draft, it, &hosts, notes.filter(|_| zone.was_sealed)) {
@@ -96,9 +97,9 @@ pub(crate) fn apply_holds(
     for record in held.iter().flat_map(|it| &it.records).filter(is_glue) {
         glue.entry(record.name.as_slice()).or_default().push(record.clone());
     }
-    let servers =
-        draft.leaves().filter_map(|leaf| leaf.rrset(Rtype::NS)).flat_map(|it| it.rdatas());
-    for records in Vec::from_iter(servers.filter_map(|server| glue.remove(server))) {
+    let of_apex = draft.apex().rrset(Rtype::NS).into_iter().flat_map(|it| it.rdatas());
+    let used = draft.used_servers(&glue.keys().copied().collect()).into_iter().chain(of_apex);
+    for records in Vec::from_iter(used.filter_map(|server| glue.remove(server))) {
         let host = records[0].name.clone();
         draft.set_records(&host, records);
         // Exports of release 0.1.0 name no version, but both files have these addresses. Level 7 can fail
@@ -130,8 +131,8 @@ fn drop_overlooked(zone: &mut Draft, marked: &mut Vec<Marked>, notes: &mut Vec<N
     }
     let is_below = |it: &Leaf| names::suffixes(it.name()).skip(1).any(|it| held.contains(it));
     let is_no_host = |it: &Leaf| it.rrsets().any(|it| !matches!(it.rtype, Rtype::A | Rtype::AAAA));
-    let leaves = zone.leaves().filter(is_below).filter(is_no_host);
-    for name in Vec::from_iter(leaves.flat_map(|it| Name::from_octets(it.name().to_vec().into()))) {
+    for leaf in zone.leaves_where(|it| is_below(it) && is_no_host(it)) {
+        let name = Node::decode(&leaf).name;
         match zone.find(&name) {
             Place::Delegation { .. } => zone.set_delegation(&name, None),
             _ => zone.set_records(&name, Vec::new()),

@@ -1,12 +1,17 @@
 //! The owners file: lines of `name registrar`, which say who holds each imported delegation.
 //! A line may go on with the name's [holds, lock and reservation](septet_zone::marks).
 
-use crate::import::decoded;
+use crate::{
+    listings::{Line, Listing, Listings},
+    scratch::ScratchFiles,
+};
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 use septet_ledger::Level;
 use septet_zone::{
     Imported, Leaf, Name, Note, Owner,
     frame::{Frame, Incomplete, Version},
+    import::spill::{Batch, Spill},
     marks::{self, Holds, Marked, Marks, NO_OWNER, RECORD_SEPARATOR},
     names, nsec3,
     trie::Key,
@@ -14,7 +19,6 @@ use septet_zone::{
 };
 use std::{
     collections::{BTreeMap, HashMap},
-    fs::File,
     io::{BufRead, Read},
     path::Path,
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
@@ -22,14 +26,16 @@ use std::{
 
 /// Far more than the records of the largest held name take.
 const MAX_LINE_BYTES: usize = 32 << 20;
+/// So many lines are parsed at a time, on all cores.
+const BATCH_LINES: usize = 1 << 16;
 
 /// Who owns what. A name that is not listed belongs to the first registrar.
 pub(crate) struct Owners {
     /// In the order of their numbers, from 1.
     registrars: Vec<String>,
-    /// By name in lower case and wire form.
-    listed: HashMap<Box<[u8]>, Listing>,
-    /// The same for names that are held, locked or reserved, each with the number of its line.
+    origin: Name,
+    listed: Listings,
+    /// Those that are held, locked or reserved, by name in wire form, each with the number of its line.
     marked: BTreeMap<Box<[u8]>, (Marked, u64)>,
     source: Option<Source>,
     /// The name on the last line, if that has no line end.
@@ -54,16 +60,22 @@ struct Source {
     skips_a_name: AtomicBool,
 }
 
-#[derive(Default)]
-struct Listing {
-    owner: Owner,
-    line_number: u32,
-    /// The line says that the name has this owner even without a delegation.
-    is_explicit: bool,
-    /// It says so with [`KEYWORD`], and with no hold.
-    is_undelegated: bool,
-    asked_for: AtomicBool,
-    is_in_zone_file: AtomicBool,
+/// A line that names a registrar.
+struct Parsed {
+    marked: Marked,
+    registrar: String,
+    has_keyword: bool,
+    /// That of its name, if that is spelt as in an export.
+    hash: Option<Key>,
+}
+
+/// A file that is being read.
+struct Reading {
+    source: Source,
+    strangers: Strangers,
+    /// Those of the registrars.
+    numbers: HashMap<String, u32>,
+    lines: Batch,
 }
 
 /// What to do about a registrar that only the owners file names.
@@ -82,7 +94,8 @@ impl Owners {
     ) -> Result<Self> {
         let mut owners = Self {
             registrars,
-            listed: HashMap::new(),
+            origin: origin.clone(),
+            listed: Listings::default(),
             marked: BTreeMap::new(),
             source: None,
             open_end: None,
@@ -91,9 +104,7 @@ impl Owners {
             is_to_compare: false,
         };
         if let Some(path) = file {
-            let file =
-                File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-            owners.read(decoded(file), &path.display().to_string(), origin, strangers)?;
+            owners.read(crate::import::open(path)?, &path.display().to_string(), strangers)?;
         }
         Ok(owners)
     }
@@ -102,67 +113,107 @@ impl Owners {
         &mut self,
         mut text: impl BufRead,
         file_name: &str,
-        origin: &Name,
         strangers: Strangers,
     ) -> Result<()> {
         crate::import::check_is_text(&mut text, file_name)?;
         let mut numbers: HashMap<_, _> = self.registrars.iter().cloned().zip(1..).collect();
         numbers.insert(septet_client::REGISTRY_AS_OWNER.into(), Owner::REGISTRY.0);
-        let (mut frame, mut exported_up_to) = (Frame::default(), Some(Key::default()));
-        let mut bytes = Vec::new();
-        for line_number in 1u64.. {
-            let place = || format!("{file_name}:{line_number}");
-            bytes.clear();
-            if text
-                .by_ref()
-                .take(MAX_LINE_BYTES as u64 + 1)
-                .read_until(b'\n', &mut bytes)
-                .with_context(place)?
-                == 0
-            {
-                break;
-            }
-            frame.take_line(&bytes);
-            let mut take_line = || {
-                septet_zone::frame::check_line(&bytes).map_err(anyhow::Error::msg)?;
-                ensure!(bytes.len() <= MAX_LINE_BYTES, "the line has over {MAX_LINE_BYTES} bytes");
-                if frame.ends_in_mid_line() {
-                    frame.check()?;
-                }
-                let line = String::from_utf8_lossy(&bytes);
-                let Some((marked, registrar, has_keyword)) = parse_line(&line, origin)? else {
-                    return Ok(());
-                };
-                let name = marked.name.clone();
-                self.open_end = frame.ends_in_mid_line().then(|| name.clone());
-                let is_held = self.mark(&marked, line_number)?.holds.any();
-                if registrar == NO_OWNER && marked.marks.any() {
-                    let is_only_reserved =
-                        marked.marks == Marks { is_reserved: true, ..Marks::default() };
-                    ensure!(is_only_reserved, "a name that is held or locked needs a registrar");
-                    return Ok(());
-                }
-                exported_up_to = exported_up_to.filter(|_| line.contains(". ")).and_then(|last| {
-                    Some(nsec3::hash(name.as_slice())).filter(|hash| *hash > last)
-                });
-                if !numbers.contains_key(&registrar) {
-                    self.registrars.push(crate::registrar::parse_name(&registrar)?);
-                    ensure!(strangers == Strangers::Admit, "registrar {registrar} has no key");
-                    numbers.insert(registrar.clone(), self.registrars.len() as u32);
-                }
-                let (owner, line_number) = (Owner(numbers[&registrar]), line_number.try_into()?);
-                let first = Listing { owner, line_number, ..Listing::default() };
-                let listing = self.listed.entry(name.as_slice().into()).or_insert(first);
-                ensure!(listing.owner == owner, "{name} is already listed with another registrar");
-                listing.is_explicit |= has_keyword || is_held || owner == Owner::REGISTRY;
-                listing.is_undelegated = (listing.is_undelegated || has_keyword) && !is_held;
-                Ok(())
-            };
-            take_line().with_context(place)?;
+        let source = Source {
+            file_name: file_name.into(),
+            frame: Frame::default(),
+            exported_up_to: Some(Key::default()),
+            skips_a_name: AtomicBool::new(false),
+        };
+        let mut reading = Reading { source, strangers, numbers, lines: Batch::new() };
+        let scratch = ScratchFiles::default();
+        let spill = Spill::new(&scratch);
+        let outcome = self.read_lines(text, &mut reading, &spill);
+        // A conflict shows only now, and comes before any other fault.
+        let conflict;
+        (self.listed, conflict) =
+            spill.add(reading.lines).and_then(|()| Listings::sort(&spill, &scratch))?;
+        if let Some((number, labels)) = conflict {
+            let name = self.listed.get(&labels).expect("it is listed").line.name(&self.origin);
+            bail!("{file_name}:{number}: {name} is already listed with another registrar");
         }
-        let (file_name, skips_a_name) = (file_name.into(), AtomicBool::new(false));
-        self.source = Some(Source { file_name, frame, exported_up_to, skips_a_name });
+        self.source = Some(reading.source);
+        outcome
+    }
+
+    fn read_lines(
+        &mut self,
+        mut text: impl BufRead,
+        reading: &mut Reading,
+        spill: &Spill,
+    ) -> Result<()> {
+        let (file_name, origin) = (reading.source.file_name.clone(), self.origin.clone());
+        let (place, mut number) = (|number: u64| format!("{file_name}:{number}"), 0);
+        loop {
+            let (mut bytes, mut lines) = (Vec::new(), Vec::new());
+            while lines.len() < BATCH_LINES && bytes.len() <= MAX_LINE_BYTES {
+                let (start, mut line) =
+                    (bytes.len(), text.by_ref().take(MAX_LINE_BYTES as u64 + 1));
+                let length = line.read_until(b'\n', &mut bytes);
+                match length.with_context(|| place(number + 1 + lines.len() as u64))? {
+                    0 => break,
+                    length => lines.push(start..start + length),
+                }
+            }
+            if lines.is_empty() {
+                return Ok(());
+            }
+            let lines = Vec::from_iter(lines.into_iter().map(|it| &bytes[it]));
+            let parse = |line: &&[u8]| parse_line(&String::from_utf8_lossy(line), &origin);
+            let parsed: Vec<_> = lines.par_iter().with_min_len(1024).map(parse).collect();
+            for (line, parsed) in lines.into_iter().zip(parsed) {
+                number += 1;
+                self.take_line(reading, (number, line), parsed).with_context(|| place(number))?;
+            }
+            spill.add(std::mem::take(&mut reading.lines))?;
+        }
+    }
+
+    fn take_line(
+        &mut self,
+        Reading { source, strangers, numbers, lines }: &mut Reading,
+        (number, bytes): (u64, &[u8]),
+        parsed: Result<Option<Parsed>>,
+    ) -> Result<()> {
+        let frame = &mut source.frame;
+        frame.take_line(bytes);
+        septet_zone::frame::check_line(bytes).map_err(anyhow::Error::msg)?;
+        ensure!(bytes.len() <= MAX_LINE_BYTES, "the line has over {MAX_LINE_BYTES} bytes");
+        if frame.ends_in_mid_line() {
+            frame.check()?;
+        }
+        let Some(Parsed { marked, registrar, has_keyword, hash }) = parsed? else { return Ok(()) };
+        self.open_end = frame.ends_in_mid_line().then(|| marked.name.clone());
+        let is_held = self.mark(&marked, number)?.holds.any();
+        if registrar == NO_OWNER && marked.marks.any() {
+            let is_only_reserved = marked.marks == Marks { is_reserved: true, ..Marks::default() };
+            ensure!(is_only_reserved, "a name that is held or locked needs a registrar");
+            return Ok(());
+        }
+        source.exported_up_to = source.exported_up_to.and_then(|last| hash.filter(|it| *it > last));
+        if !numbers.contains_key(&registrar) {
+            self.registrars.push(crate::registrar::parse_name(&registrar)?);
+            ensure!(*strangers == Strangers::Admit, "registrar {registrar} has no key");
+            numbers.insert(registrar.clone(), self.registrars.len() as u32);
+        }
+        let (owner, name) = (Owner(numbers[&registrar]), marked.name.as_slice());
+        let line = Line {
+            labels: &name[..name.len() - self.origin.len()],
+            owner,
+            number: number.try_into()?,
+            is_explicit: has_keyword || is_held || owner == Owner::REGISTRY,
+            is_undelegated: (has_keyword || is_held).then_some(!is_held),
+        };
+        line.add_to(lines);
         Ok(())
+    }
+
+    fn listing(&self, name: &Name) -> Option<Listing<'_>> {
+        self.listed.get(name.as_slice().strip_suffix(self.origin.as_slice())?)
     }
 
     /// Adds what one line says to the name's earlier lines. Gives all its marks.
@@ -208,27 +259,25 @@ impl Owners {
 
     /// Unlike [`Self::owner_of`], this does not take `name` for a delegation.
     pub fn listed(&self, name: &Name) -> Option<Owner> {
-        Some(self.listed.get(name.as_slice())?.owner)
+        Some(self.listing(name)?.line.owner)
     }
 
     /// The first line of each name that the import has had no use for, or that is delegated though it
     /// is listed as undelegated.
     pub fn unfit_lines(&self) -> HashMap<Name, u32> {
-        let unfit = self.listed.iter().filter(|(_, it)| {
-            !it.asked_for.load(Ordering::Relaxed)
-                || it.is_undelegated && it.is_in_zone_file.load(Ordering::Relaxed)
-        });
-        let name = |wire: &[u8]| Name::from_octets(wire.to_vec().into()).ok();
-        unfit.filter_map(|(wire, it)| Some((name(wire)?, it.line_number))).collect()
+        let is_unfit =
+            |it: &Listing| !it.is_asked_for() || it.is_undelegated() && it.is_in_zone_file();
+        let unfit = self.listed.iter().filter(is_unfit);
+        unfit.map(|it| (it.line.name(&self.origin), it.line.number)).collect()
     }
 
     /// Has [`Self::take_unused`] offer a name that is no longer delegated.
     pub fn ask_again(&self, name: &Name) {
-        self.listed[name.as_slice()].asked_for.store(false, Ordering::Relaxed);
+        self.listing(name).expect("a held name is listed").set_asked_for(false);
     }
 
     pub fn owner_of(&self, name: &Name) -> Owner {
-        let Some(listing) = self.listed.get(name.as_slice()) else {
+        let Some(listing) = self.listing(name) else {
             self.unlisted.fetch_add(1, Ordering::Relaxed);
             if let Some(source) = &self.source
                 && source.exported_up_to.is_some_and(|last| nsec3::hash(name.as_slice()) < last)
@@ -237,25 +286,22 @@ impl Owners {
             }
             return Owner(1);
         };
-        listing.asked_for.store(true, Ordering::Relaxed);
-        listing.is_in_zone_file.store(true, Ordering::Relaxed);
-        listing.owner
+        listing.found_in_zone_file();
+        listing.line.owner
     }
 
-    /// Offers each listed name that is not delegated, with its owner and [`Listing::is_explicit`].
+    /// Offers each listed name that is not delegated, with its owner and [`Line::is_explicit`].
     pub fn take_unused<T>(&self, take: impl Fn(Name, Owner, bool) -> Option<T>) -> Vec<T> {
-        let unused = self.listed.iter().filter(|(_, it)| !it.asked_for.load(Ordering::Relaxed));
-        let taken = unused.filter_map(|(name, listing)| {
-            let name = Name::from_octets(name.to_vec().into()).ok()?;
-            take(name, listing.owner, listing.is_explicit)
-                .inspect(|_| listing.asked_for.store(true, Ordering::Relaxed))
+        let taken = self.listed.iter().filter(|it| !it.is_asked_for()).filter_map(|it| {
+            take(it.line.name(&self.origin), it.line.owner, it.line.is_explicit)
+                .inspect(|_| it.set_asked_for(true))
         });
         taken.collect()
     }
 
     /// Counts the listed names that were neither asked about nor taken.
     pub fn unused(&self) -> usize {
-        self.listed.values().filter(|listing| !listing.asked_for.load(Ordering::Relaxed)).count()
+        self.listed.iter().filter(|it| !it.is_asked_for()).count()
     }
 
     /// Counts the names that [`Self::owner_of`] has given to the first registrar by default.
@@ -329,12 +375,13 @@ impl Owners {
             && source.exported_up_to.is_some()
             && !source.skips_a_name.load(Ordering::Relaxed);
         // An export says of each name whether it is delegated, unless it is the registry's.
-        let disagrees = |name: &[u8], it: &Listing| match it.is_in_zone_file.load(Ordering::Relaxed)
-        {
-            true => it.is_undelegated,
-            false => !it.is_explicit && !was_hidden(zone, name),
+        let disagrees = |it: &Listing| match it.is_in_zone_file() {
+            true => it.is_undelegated(),
+            false => {
+                !it.line.is_explicit && !was_hidden(zone, it.line.name(&self.origin).as_slice())
+            }
         };
-        let others = self.listed.iter().filter(|(name, it)| disagrees(name, it)).count();
+        let others = self.listed.iter().filter(disagrees).count();
         let evidence = match (unlisted, others) {
             _ if !frame.is_export() && !is_old_export => return Ok(()),
             _ if frame.is_export()
@@ -369,7 +416,8 @@ fn was_hidden(zone: &Imported, name: &[u8]) -> bool {
 }
 
 /// A name is relative to the origin unless it ends with the origin or with a dot.
-fn parse_line(line: &str, origin: &Name) -> Result<Option<(Marked, String, bool)>> {
+fn parse_line(line: &str, origin: &Name) -> Result<Option<Parsed>> {
+    let is_as_exported = line.contains(". ");
     let line = line.split(['#', ';']).next().unwrap_or_default().to_ascii_lowercase();
     let (words, records) = line.split_once(RECORD_SEPARATOR).unzip();
     let words = Vec::from_iter(words.unwrap_or(&line).split_whitespace());
@@ -400,7 +448,12 @@ fn parse_line(line: &str, origin: &Name) -> Result<Option<(Marked, String, bool)
     ensure!(records.is_none() || marks.holds.any(), "only a held name has its records here");
     let records = records.map_or(Ok(Vec::new()), |text| marks::parse_records(origin, &name, text));
     let marked = Marked { records: records.map_err(anyhow::Error::msg)?, name, marks };
-    Ok(Some((marked, registrar.trim_end_matches('.').into(), more.contains(&KEYWORD))))
+    Ok(Some(Parsed {
+        hash: is_as_exported.then(|| nsec3::hash(marked.name.as_slice())),
+        marked,
+        registrar: registrar.trim_end_matches('.').into(),
+        has_keyword: more.contains(&KEYWORD),
+    }))
 }
 
 #[cfg(test)]
@@ -412,7 +465,7 @@ mod tests {
     fn read(text: &str, strangers: Strangers) -> Result<Owners, String> {
         let origin = "quill.".parse().unwrap();
         let mut owners = Owners::load(None, &origin, vec!["r1".into(), "r2".into()], strangers);
-        let read = owners.as_mut().unwrap().read(text.as_bytes(), "owners", &origin, strangers);
+        let read = owners.as_mut().unwrap().read(text.as_bytes(), "owners", strangers);
         read.and(owners).map_err(|error| format!("{error:#}"))
     }
 

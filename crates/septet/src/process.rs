@@ -37,7 +37,7 @@ static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
 
 /// It asks for huge pages, which speed up lookups in a large zone: see `journal/query-speed.md`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: septet_alloc::Allocator = septet_alloc::Allocator;
 
 /// Runs `command` as the whole of this process, and reports its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {

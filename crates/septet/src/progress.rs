@@ -84,12 +84,19 @@ pub(crate) struct Metered<R> {
     read_bytes: u64,
     /// Zero for a pipe.
     total_bytes: u64,
-    progress: Progress,
+    /// Until the end of the file.
+    progress: Option<Progress>,
 }
 
 impl<R> Metered<R> {
     pub fn new(reader: R, name: &str, total_bytes: u64) -> Self {
-        Self { reader, name: name.into(), read_bytes: 0, total_bytes, progress: Progress::new() }
+        Self {
+            reader,
+            name: name.into(),
+            read_bytes: 0,
+            total_bytes,
+            progress: Some(Progress::new()),
+        }
     }
 }
 
@@ -98,9 +105,10 @@ impl<R: Read> Read for Metered<R> {
         let count = self.reader.read(buffer)?;
         self.read_bytes += count as u64;
         let done = (self.total_bytes > 0).then(|| self.read_bytes as f64 / self.total_bytes as f64);
-        match count {
-            0 => self.progress.show("building the zone", None),
-            _ => self.progress.show(&format!("reading {}", self.name), done),
+        self.progress.take_if(|_| count == 0);
+        if let Some(progress) = &mut self.progress {
+            let so_far = done.is_none().then(|| format!(": {} MB", self.read_bytes / 1_000_000));
+            progress.show(&format!("reading {}{}", self.name, so_far.unwrap_or_default()), done);
         }
         Ok(count)
     }

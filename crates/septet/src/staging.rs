@@ -74,14 +74,22 @@ impl Staging {
         Ok(())
     }
 
-    /// Makes the target a folder with these files.
-    pub fn replace_folder<const N: usize>(self, files: [(&str, Fill); N]) -> io::Result<()> {
+    /// Makes the target a folder with those of these files that have a content.
+    pub fn replace_folder<const N: usize>(
+        self,
+        files: [(&str, Option<Fill>); N],
+    ) -> io::Result<()> {
         let (new, target) = (self.folder.path().join("new"), &self.target);
         fs::create_dir(&new)?;
         let folder = File::open(&new)?;
         access::inherit(&folder, &self.model)?;
+        let mut model = self.model.join(files[0].0);
         for (name, fill) in files {
-            write(&new.join(name), &self.model.join(name), fill)?;
+            // A file that the old folder lacks is for the readers of the one before it.
+            if self.model.join(name).exists() {
+                model = self.model.join(name);
+            }
+            fill.map_or(Ok(()), |fill| write(&new.join(name), &model, fill))?;
         }
         folder.sync_all()?;
         self.check_holds_only(&files.map(|(name, _)| name))?;
@@ -133,7 +141,7 @@ mod tests {
         let save = |name: &str, model: &str| {
             let staging = Staging::beside(&parent.path().join(name)).unwrap();
             let staging = staging.like(&parent.path().join(model));
-            staging.replace_folder([("zone", fill), ("owners", fill)]).unwrap();
+            staging.replace_folder([("zone", Some(fill)), ("owners", Some(fill))]).unwrap();
         };
         let paths = |name: &str| ["", "zone", "owners"].map(|it| parent.path().join(name).join(it));
         let access = |name| paths(name).map(|it| access_to(&it));

@@ -3,9 +3,9 @@
 use crate::owners::Owners;
 use septet_ledger::Level;
 use septet_zone::{
-    Draft, Imported, Name, Owner, Place, names,
+    Draft, Imported, Leaf, Name, Owner, Place, names,
     seal::SEAL_LABEL,
-    undelegated::{MAX_HOSTS, Undelegated, above_orphan_glue, hosts_by_name},
+    undelegated::{MAX_HOSTS, Undelegated, above_orphan_glue, hosts_by_name, own_leaves},
 };
 use std::collections::BTreeSet;
 
@@ -13,10 +13,11 @@ use std::collections::BTreeSet;
 /// also those above orphan glue.
 pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undelegated> {
     let draft = Draft::new(origin.clone(), zone.trie.clone());
-    let hosts = hosts_by_name(draft.leaves());
+    let own = own_leaves(&draft);
+    let hosts = hosts_by_name(own.iter().map(|it| Leaf::new(it)));
     // An export lists each registrar's names, so what it leaves out is the registry's own data.
     let default_owner = if zone.was_sealed { Owner::REGISTRY } else { Owner(1) };
-    let mut unlisted = above_orphan_glue(|| draft.leaves(), default_owner, |_| false);
+    let mut unlisted = above_orphan_glue(&draft, &own, default_owner, |_| false);
     let has_orphan_glue: BTreeSet<&Name> = unlisted.iter().map(|it| &it.name).collect();
 
     // Level 7 can give a registrar a name that has other records than addresses below it.
@@ -34,7 +35,7 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
                     && name != *origin
                     && !name.as_slice().starts_with(SEAL_LABEL) =>
             {
-                hosts_within(&draft, &name, owners.level)
+                hosts_within(&draft, &own, &name, owners.level)
             }
             _ => return None,
         };
@@ -47,7 +48,7 @@ pub(crate) fn find(origin: &Name, zone: &Imported, owners: &Owners) -> Vec<Undel
     let is_suffix =
         |name: &Name| taken.contains(name) && !name.iter_suffixes().any(|it| listed.contains(&it));
     if owners.level >= Level::V8 && unlisted.iter().any(|it| is_suffix(&it.name)) {
-        unlisted = above_orphan_glue(|| draft.leaves(), default_owner, is_suffix);
+        unlisted = above_orphan_glue(&draft, &own, default_owner, is_suffix);
     }
     unlisted.retain(|it| !is_backup && !taken.contains(&it.name));
     found.extend(unlisted);
@@ -76,14 +77,13 @@ pub(crate) fn check_hosts(
 
 /// The names at or below `top` that have records of any type, but for delegations. A genesis
 /// of format 7 has fixed a list with those too.
-fn hosts_within(zone: &Draft, top: &Name, level: Level) -> BTreeSet<Name> {
+fn hosts_within(zone: &Draft, own: &[Vec<u8>], top: &Name, level: Level) -> BTreeSet<Name> {
     if zone.leaf(top.as_slice()).is_some_and(|leaf| leaf.children() == 0) {
         return [top.clone()].into();
     }
-    let leaves = zone
-        .leaves()
-        .filter(|it| level < Level::V8 || !it.is_delegation())
-        .filter(|it| it.name().ends_with(top.as_slice()) && !it.is_empty_non_terminal());
+    let is_within = |it: &Leaf| it.name().ends_with(top.as_slice()) && !it.is_empty_non_terminal();
+    let all = (level < Level::V8).then(|| zone.leaves_where(is_within));
+    let leaves = all.as_deref().unwrap_or(own).iter().map(|it| Leaf::new(it)).filter(is_within);
     let names = leaves.flat_map(|leaf| Name::from_octets(leaf.name().to_vec().into()));
     names.filter(|name| name.ends_with(top)).collect()
 }

@@ -3,6 +3,7 @@
 //! Rule: no replica ever holds a listener, so none can spoil one for its successors. A thread of
 //! the warden accepts each connection and passes it on unread, over a pair of local sockets.
 //! Those that a process has not taken when it ends go to the next process of its incarnation.
+//! One that it has [handed back](crate::HandBack) goes to its successor, with the update that was read.
 
 use std::io::{self, IoSlice, IoSliceMut, PipeReader, PipeWriter};
 use std::mem::MaybeUninit;
@@ -24,6 +25,8 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
+/// The longest DNS message, with its length.
+const MAX_UPDATE_BYTES: usize = 2 + u16::MAX as usize;
 /// The wait after the system has run out of descriptors or memory.
 const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
 /// A replica that takes no connections can hold up its porter's threads, but not its warden.
@@ -45,11 +48,21 @@ pub struct Porter {
     ended: Option<mpsc::Receiver<()>>,
     /// The replica's end of each hatch, so that the connections in it outlast the replica.
     far_ends: Vec<OwnedFd>,
+    /// Its own end of the last hatch, which is for DNS, and the addresses of that one's listeners.
+    dns: Option<(Socket, Vec<net::SocketAddr>)>,
+}
+
+/// A connection on its way to a server.
+#[derive(Debug)]
+pub(crate) struct Caller<Stream> {
+    pub stream: Stream,
+    /// What a predecessor has read from it and not answered. Mostly nothing.
+    pub update: Vec<u8>,
 }
 
 /// For each hatch, the connections that a process has left in it.
 #[derive(Debug)]
-pub struct Unserved(Vec<Vec<net::TcpStream>>);
+pub struct Unserved(Vec<Vec<Caller<net::TcpStream>>>);
 
 /// The work of one thread.
 #[derive(Debug)]
@@ -58,14 +71,14 @@ struct Round {
     hatch: Socket,
     stopped: PipeReader,
     /// These are passed first.
-    unserved: Vec<net::TcpStream>,
+    unserved: Vec<Caller<net::TcpStream>>,
 }
 
 impl Porter {
     pub(crate) fn new() -> io::Result<Porter> {
         let (stopped, going_on) = io::pipe()?;
-        let (rounds, far_ends) = Default::default();
-        Ok(Porter { rounds, going_on: Some(going_on), stopped, ended: None, far_ends })
+        let (rounds, far_ends, dns) = Default::default();
+        Ok(Porter { rounds, going_on: Some(going_on), stopped, ended: None, far_ends, dns })
     }
 
     /// A hatch for the connections of `listeners`.
@@ -74,6 +87,8 @@ impl Porter {
         // A socket that the replica sent back would stay open here after its death.
         hatch.shutdown(Shutdown::Read)?;
         listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
+        let addresses = listeners.iter().map(|each| each.local_addr()).collect::<Result<_, _>>()?;
+        self.dns = Some((hatch.try_clone()?, addresses));
         let listeners = listeners.iter().map(|each| each.try_clone()).collect::<Result<_, _>>()?;
         let stopped = self.stopped.try_clone()?;
         self.far_ends.push(theirs.try_clone()?.into());
@@ -91,6 +106,17 @@ impl Porter {
     /// Passes these before all others, if it has not been started yet.
     pub fn begin_with(&mut self, Unserved(of_hatches): Unserved) {
         self.rounds.iter_mut().zip(of_hatches).for_each(|(round, left)| round.unserved = left);
+    }
+
+    /// Passes a connection that a DNS listener has accepted earlier, and no other. Never waits.
+    pub(crate) fn pass_again(&self, caller: &Caller<net::TcpStream>) -> io::Result<()> {
+        let (called, _is_connected) = (caller.stream.local_addr()?, caller.stream.peer_addr()?);
+        let is_called = |it: &net::SocketAddr| {
+            it.port() == called.port() && (it.ip().is_unspecified() || it.ip() == called.ip())
+        };
+        let dns = self.dns.as_ref().filter(|(_, addresses)| addresses.iter().any(is_called));
+        let (hatch, _) = dns.ok_or(io::ErrorKind::InvalidInput)?;
+        send(hatch, &caller.stream, &caller.update, SendFlags::DONTWAIT)
     }
 
     fn stop(&mut self) {
@@ -123,7 +149,9 @@ impl Drop for Porter {
 impl Round {
     /// Ends when it is stopped, or the replica has shut its hatch.
     fn run(mut self) {
-        std::mem::take(&mut self.unserved).into_iter().for_each(|stream| drop(self.pass(&stream)));
+        for Caller { stream, update } in std::mem::take(&mut self.unserved) {
+            let _already_gone = self.pass(&stream, &update);
+        }
         let ends = [self.stopped.as_fd(), self.hatch.as_fd()];
         let ends = ends.map(|end| PollFd::new(end, PollFlags::empty()));
         let listeners = self.listeners.iter().map(|l| PollFd::new(l.as_fd(), PollFlags::POLLIN));
@@ -138,7 +166,7 @@ impl Round {
             }
             let ready = self.listeners.iter().zip(listeners).filter(|(_, l)| l.any() == Some(true));
             for (listener, _) in ready {
-                let passed = listener.accept().and_then(|(stream, _)| self.pass(&stream));
+                let passed = listener.accept().and_then(|(stream, _)| self.pass(&stream, &[]));
                 if passed.is_err_and(|error| is_shortage(&error)) {
                     thread::sleep(SHORTAGE_PAUSE);
                 }
@@ -147,15 +175,25 @@ impl Round {
     }
 
     /// Waits while the hatch is full. Further connections then wait in the listener.
-    fn pass(&self, stream: &net::TcpStream) -> io::Result<()> {
-        let (mut space, streams) = ([MaybeUninit::uninit(); CONTROL_BYTES], [stream.as_fd()]);
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&streams));
-        let send =
-            || sendmsg(&self.hatch, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL);
-        rustix::io::retry_on_intr(send)?;
-        Ok(())
+    fn pass(&self, stream: &net::TcpStream, update: &[u8]) -> io::Result<()> {
+        send(&self.hatch, stream, update, SendFlags::empty())
     }
+}
+
+/// Each message begins with one byte, since an empty one would look like the end.
+pub(crate) fn send(
+    hatch: impl AsFd,
+    stream: impl AsFd,
+    update: &[u8],
+    flags: SendFlags,
+) -> io::Result<()> {
+    let (mut space, streams) = ([MaybeUninit::uninit(); CONTROL_BYTES], [stream.as_fd()]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&streams));
+    let parts = [IoSlice::new(&[0]), IoSlice::new(update)];
+    let send = || sendmsg(&hatch, &parts, &mut control, flags | SendFlags::NOSIGNAL);
+    rustix::io::retry_on_intr(send)?;
+    Ok(())
 }
 
 /// Any other error is that of one connection, which is gone.
@@ -192,8 +230,13 @@ impl Entrance {
 
     /// The next connection. It stays pending once the porter has stopped.
     pub fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<TcpStream>> {
+        self.poll_caller(context).map_ok(|caller| caller.stream)
+    }
+
+    pub(crate) fn poll_caller(&self, context: &mut Context) -> Poll<io::Result<Caller<TcpStream>>> {
+        let unread = |(stream, _)| Caller { stream, update: Vec::new() };
         let hatch = match &self.0 {
-            Source::Listener(listener) => return listener.poll_accept(context).map_ok(|new| new.0),
+            Source::Listener(listener) => return listener.poll_accept(context).map_ok(unread),
             Source::Hatch(hatch) => hatch,
         };
         loop {
@@ -206,31 +249,31 @@ impl Entrance {
     }
 
     /// A connection that no other server can take any more.
-    pub(crate) fn straggler(&self) -> Option<TcpStream> {
+    pub(crate) fn straggler(&self) -> Option<Caller<TcpStream>> {
         let Source::Hatch(hatch) = &self.0 else { return None };
         take(hatch).ok()?
     }
 }
 
 /// None if the porter has stopped.
-fn take(hatch: &UnixStream) -> io::Result<Option<TcpStream>> {
-    let Some(stream) = receive(hatch)? else { return Ok(None) };
+fn take(hatch: &UnixStream) -> io::Result<Option<Caller<TcpStream>>> {
+    let Some(Caller { stream, update }) = receive(hatch)? else { return Ok(None) };
     stream.set_nonblocking(true)?;
-    TcpStream::from_std(stream).map(Some)
+    Ok(Some(Caller { stream: TcpStream::from_std(stream)?, update }))
 }
 
 /// Never waits.
-fn receive(hatch: impl AsFd) -> io::Result<Option<net::TcpStream>> {
+pub(crate) fn receive(hatch: impl AsFd) -> io::Result<Option<Caller<net::TcpStream>>> {
     let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-    if recvmsg(hatch, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?.bytes == 0 {
-        return Ok(None);
-    }
+    let mut message = [0; 1 + MAX_UPDATE_BYTES];
+    let length = recvmsg(hatch, &mut [IoSliceMut::new(&mut message)], &mut control, flags)?.bytes;
+    let Some((_, update)) = message[..length].split_first() else { return Ok(None) };
     let passed = control.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
         _ => None,
     });
     // The kernel leaves out a descriptor for which this process has no room.
-    Ok(Some(passed.ok_or(Errno::MFILE)?.into()))
+    Ok(Some(Caller { stream: passed.ok_or(Errno::MFILE)?.into(), update: update.into() }))
 }

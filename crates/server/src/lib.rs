@@ -13,10 +13,12 @@ mod demand;
 mod exposed;
 mod fences;
 mod front;
+mod handback;
 mod hatch;
 mod intake;
 mod listener;
 mod lobby;
+mod mailbox;
 pub mod outside;
 mod quota_order;
 mod repeats;
@@ -38,16 +40,16 @@ pub mod text_file;
 pub mod tls;
 pub mod tsig;
 mod udp;
+mod updates;
 mod verdict;
 mod view;
 mod vigil;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use domain::base::{Header, iana::Rcode};
 use septet_zone::answer::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -59,29 +61,31 @@ pub use crate::exposed::Exposed;
 pub use crate::fences::{FactSet, Fences};
 use crate::front::Front;
 pub use crate::front::rate_limited_lately;
+pub use crate::handback::{HandBack, HandedBack};
 pub use crate::hatch::{Entrance, Hatch, Porter, Unserved};
 use crate::intake::Intake;
 pub use crate::listener::{Capacity, Listener, Slot, source_of};
+pub use crate::mailbox::{Reply, ReplyTo};
 pub use crate::quota_order::{Amount, Claim};
 pub use crate::repeats::{REPEAT_WAIT, Repeatable, Repeats};
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{
-    Journal, LastTransfer, Messages, Serials, TRANSFER_PROHIBITED, last_transfers,
+    Journal, LastTransfer, Messages, Serials, TRANSFER_PROHIBITED, is_transferring, last_transfers,
 };
 pub use crate::sequencer::{Dated, Place, Sequencer, Stakes};
 pub use crate::settings::Settings;
 pub use crate::sockets::{Sockets, listen_even_if_absent, make_room_for_files};
 pub use crate::stop::{Grace, Server};
-use crate::stop::{Phase, UntilClosing};
+use crate::stop::{Phase, UntilClosing, is_left_to_heir};
 pub use crate::sys::{
     BATCH, Inbox, Peer, adopt, bequeath, is_clock_synchronized, kill_with_parent, send,
-    start_with_receive_buffer,
+    set_thread_urgent, start_with_receive_buffer,
 };
 pub use crate::udp::{Next, Pace};
+pub use crate::updates::{Batches, NoUpdates, Prospect, Updates};
 pub use crate::verdict::{
-    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, NoUpdates, OVER_SHARE_ERROR, Prospect, Updates,
-    Verdict,
+    BEHIND_UNKNOWN, BUSY, BUSY_ERROR, KEY_MAY_COME, OVER_SHARE_ERROR, Verdict,
 };
 pub use crate::view::{Denials, Outage, Served, Undecided, Unsealed, View};
 pub use crate::vigil::Vigil;
@@ -139,6 +143,8 @@ pub struct Options {
     /// The sites of this cluster and of earlier ones. A [hidden](Settings::hidden) server answers them
     /// over TCP, since behind a firewall they can learn in no other way that their zone is stale.
     pub is_site: Option<front::IsSite>,
+    /// The way to its [heir](Grace::has_heir) for TCP connections.
+    pub hand_back: Option<HandBack>,
 }
 
 /// Serves `sockets` with the default [`Options`]. Must be called inside a tokio runtime.
@@ -148,7 +154,7 @@ pub fn serve(sockets: Sockets, exposed: Exposed, updates: Arc<dyn Updates>) -> i
 
 /// As [`serve`], with other options.
 pub fn serve_with(
-    Options { limits, settings, serials, tls, edge, is_site }: Options,
+    Options { limits, settings, serials, tls, edge, is_site, hand_back }: Options,
     sockets: Sockets,
     exposed: Exposed,
     updates: Arc<dyn Updates>,
@@ -172,8 +178,7 @@ pub fn serve_with(
     let leaves_updates_to_heir = Arc::<AtomicBool>::default();
     let (limiter, is_leaving) = (front.clone(), leaves_updates_to_heir.clone());
     tasks.spawn(clerk.run(move |to, reply| {
-        if !is_leaving.load(Relaxed) || Header::for_message_slice(&reply).rcode() != Rcode::SERVFAIL
-        {
+        if !is_left_to_heir(&is_leaving, &reply) {
             udp::send_verdict(&limiter, to, reply);
         }
     }));
@@ -199,6 +204,8 @@ pub fn serve_with(
         traffic: reactor.traffic.clone(),
         tls,
         phase: phase.subscribe(),
+        leaves_updates_to_heir: leaves_updates_to_heir.clone(),
+        hand_back,
         limits,
         listed: settings.listed(),
     };

@@ -6,7 +6,7 @@
 //! 1. It waits for a view whose lease covers its arrival. That view has fenced all such versions.
 //! 2. If the answer reads nothing that they change, it is given at once.
 //! 3. If it does, the query waits until none of what it reads is fenced, or until all those versions
-//!    are exposed. A later view may show that [fewer](crate::Undecided) of them matter, but never more.
+//!    are exposed. A later view may show that [fewer](crate::Undecided) of them matter, or [none](View::current_until), but never more.
 //!    The serial is such a fact too. Every denial shows it, and so does the answer to a query for the SOA.
 //!
 //! Ordinary answers may come from a version that is not yet sealed. Proofs, ZONEVERSION and the
@@ -34,7 +34,7 @@ use septet_zone::{Fact, SignedSerial};
 use crate::{Denials, Fences, Outage, Served, Verdict, View};
 
 /// Enough for any reply to an update.
-const VERDICT_BYTES: usize = 1232;
+pub const VERDICT_BYTES: usize = 1232;
 /// The text of the mark on an answer that is given in an outage. See also [`OUTAGE_WITHOUT_SERIAL`].
 pub const OUTAGE: &str = "outage";
 const UNVOUCHED: &str = "this site cannot tell whether its data is current";
@@ -398,6 +398,14 @@ impl<'a> Out<'a> {
         length
     }
 
+    /// See [`Reply::answer_in_chaos`].
+    #[cold]
+    pub fn chaos(&mut self, text: &[u8]) -> usize {
+        let mut reply = self.reply(Mark::None);
+        reply.answer_in_chaos(text);
+        reply.finish()
+    }
+
     /// Writes a reply that was made elsewhere, if the client takes that much.
     pub fn copy(&mut self, reply: &[u8]) -> usize {
         if reply.len() > self.reply(Mark::None).limit_bytes() {
@@ -544,10 +552,13 @@ impl Leaves for Watched<'_> {
 
 /// The reply to a message that gave [`Response::Update`]: its header and zone section
 /// (RFC 2136 §3.8).
-pub fn to_update(message: &[u8], verdict: &Verdict) -> Vec<u8> {
+pub fn to_update<'a>(
+    message: &[u8],
+    verdict: &Verdict,
+    buffer: &'a mut [u8; VERDICT_BYTES],
+) -> &'a [u8] {
     let query = Query::parse(message).expect("it was parsed when it came");
-    let mut buffer = [0; VERDICT_BYTES];
-    let mut reply = Reply::new(&query, Transport::Udp, &mut buffer);
+    let mut reply = Reply::new(&query, Transport::Udp, buffer);
     let is_refusal = ![Rcode::NOERROR, Rcode::SERVFAIL].contains(&verdict.rcode);
     let is_bad_version = is_refusal && query.has_later_edns();
     reply.fail(if is_bad_version { OptRcode::BADVERS } else { verdict.rcode.into() });
@@ -558,5 +569,5 @@ pub fn to_update(message: &[u8], verdict: &Verdict) -> Vec<u8> {
         reply.add_option(*code, data);
     }
     let length = reply.finish();
-    buffer[..length].to_vec()
+    &buffer[..length]
 }

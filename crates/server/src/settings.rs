@@ -16,7 +16,7 @@ const DEFAULT_LINGER_US: u16 = 250;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// What NSID says (RFC 5001), in at most 64 bytes. Empty or unset: nothing.
+    /// What NSID (RFC 5001) and `id.server` (RFC 4892) say, in at most 64 bytes. Empty or unset: nothing.
     pub nsid: Option<String>,
     /// 32 hex digits, shared by the sites behind one anycast address. Unless set, random.
     pub cookie_secret: Option<Secret>,

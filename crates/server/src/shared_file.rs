@@ -86,6 +86,12 @@ pub fn lease(file: &File, reader: u32) -> io::Result<()> {
     Ok(())
 }
 
+/// Maps a `file` that this process has made without a name, and closes it.
+pub fn map_unlinked(file: File) -> io::Result<memmap2::Mmap> {
+    // SAFETY: with no name and no descriptor left, nobody can change it.
+    unsafe { memmap2::Mmap::map(&file) }
+}
+
 /// A whole file, mapped for reading and locked, so that no page of it is read from the disk again.
 pub struct LockedFile(&'static [u8]);
 

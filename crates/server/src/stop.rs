@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use domain::base::iana::{ExtendedErrorCode, Rcode};
+use domain::base::{Header, iana::Rcode};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::room::Seats;
-use crate::{Prospect, Updates, Verdict, udp, uptime};
+use crate::{Batches, Prospect, Updates, Verdict, udp, uptime};
 
 /// How long the replies to what could not finish have to get out.
 const CLOSING_LIMIT: Duration = Duration::from_millis(200);
@@ -28,6 +28,7 @@ pub struct Grace {
     pub queries: Duration,
     /// Another server goes on with the sockets. An update over UDP that is cut short then gets no
     /// reply: `nsupdate` gives up at a SERVFAIL, but after silence it sends the same bytes again.
+    /// One that is alone on a plain TCP connection is [handed back](crate::HandBack) with that.
     pub has_heir: bool,
 }
 
@@ -58,7 +59,7 @@ pub struct Server {
     pub(crate) workers: udp::Workers,
     pub(crate) seats: [Seats; 2],
     pub(crate) phase: watch::Sender<Phase>,
-    /// From now on only outcomes are sent over UDP.
+    /// See [`is_left_to_heir`].
     pub(crate) leaves_updates_to_heir: Arc<AtomicBool>,
 }
 
@@ -85,6 +86,12 @@ impl Server {
     }
 }
 
+/// Whether the update with this `reply` had better get its outcome from the heir.
+pub fn is_left_to_heir(leaves_updates_to_heir: &AtomicBool, reply: &[u8]) -> bool {
+    leaves_updates_to_heir.load(Relaxed)
+        && Header::for_message_slice(reply).rcode() == Rcode::SERVFAIL
+}
+
 async fn join_within(limit: Duration, tasks: &mut JoinSet<()>) {
     let _ = timeout(limit, async { while tasks.join_next().await.is_some() {} }).await;
 }
@@ -95,35 +102,22 @@ pub struct UntilClosing {
     pub phase: watch::Receiver<Phase>,
 }
 
-impl UntilClosing {
-    fn or_stopping<T: 'static>(
-        &self,
-        verdict: BoxFuture<'static, T>,
-        stopping: fn(Verdict) -> T,
-    ) -> BoxFuture<'static, T> {
-        let mut phase = self.phase.clone();
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what it wraps")]
+impl Updates for UntilClosing {
+    fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
+        let (verdict, mut phase) = (self.updates.submit(message), self.phase.clone());
         Box::pin(async move {
             tokio::select! {
                 biased;
                 verdict = verdict => verdict,
-                _ = phase.wait_for(|phase| *phase >= Phase::Closing) => {
-                    let text = "the replica is stopping: send the same bytes again";
-                    let reason = Some((ExtendedErrorCode::OTHER.to_int(), text.to_owned()));
-                    stopping(Verdict { rcode: Rcode::SERVFAIL, reason, option: None })
-                }
+                _ = phase.wait_for(|phase| *phase >= Phase::Closing) => Verdict::stopping(),
             }
         })
     }
-}
 
-#[deny(clippy::missing_trait_methods, reason = "a default would hide what it wraps")]
-impl Updates for UntilClosing {
-    fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
-        self.or_stopping(self.updates.submit(message), |verdict| verdict)
-    }
-
-    fn submit_for_batch(&self, message: Bytes) -> Option<BoxFuture<'static, (Verdict, bool)>> {
-        Some(self.or_stopping(self.updates.submit_for_batch(message)?, |verdict| (verdict, false)))
+    /// Only connections use them, and those give up by themselves.
+    fn batches(&self) -> Option<&dyn Batches> {
+        self.updates.batches()
     }
 
     fn is_copy(&self, message: &Bytes) -> bool {

@@ -1,5 +1,5 @@
-//! The edge of the system, and with `shared_file` the only `unsafe` code: batches of datagrams, and
-//! sockets that pass from one process to another.
+//! The edge of the system, and with `shared_file` the only `unsafe` code: batches of datagrams,
+//! sockets that pass from one process to another, and a thread's time slice.
 //!
 //! The `sendmmsg` of `nix` gives all datagrams of a batch the same control message, and each of
 //! our replies needs its own source address. So this module calls libc.
@@ -285,6 +285,28 @@ pub fn start_with_receive_buffer(socket: &impl AsFd, bytes: usize) -> io::Result
     unlock()?;
     socket2::SockRef::from(socket).set_recv_buffer_size(bytes)?;
     unlock()
+}
+
+/// Says whether the calling thread, and those that it starts, work in short bursts for which others wait.
+///
+/// Such a thread asks for a short time slice. From Linux 6.12 it then takes a busy core as soon as it wakes,
+/// and not when the other's slice ends. Its share of the cores stays the same, so no thread can starve another.
+pub fn set_thread_urgent(is_urgent: bool) {
+    const SLICE_NS: u64 = 300_000;
+    let Ok(nice) = rustix::process::getpriority_process(None) else { return };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: nice,
+        sched_priority: 0,
+        // Zero stands for the usual slice.
+        sched_runtime: if is_urgent { SLICE_NS } else { 0 },
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, whose size it is told. A refusal changes nothing.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use septet_zone::answer::{TCP_REPLY_BYTES, Transport, UDP_REPLY_BYTES};
 
 use crate::front::{Front, Incoming};
+pub use crate::outside::{ntp::Client as NtpClient, readings::Readings};
 use crate::{Response, Settings, View, Wait};
 
 /// A server that is handed its messages.

@@ -196,6 +196,67 @@ impl Signer {
     }
 }
 
+/// Checks the messages that answer one request.
+pub struct Replies {
+    signer: Signer,
+    /// The messages since the last TSIG, and their number.
+    unsigned: (Vec<u8>, usize),
+}
+
+/// Why a reply is not believed.
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum BadReply {
+    #[error("it has rejected the TSIG with {0}: compare the keys and the clocks")]
+    Rejected(TsigRcode),
+    #[error("its reply has no TSIG")]
+    Unsigned,
+    #[error("its TSIG was made with another key, or for another message")]
+    Forged,
+    #[error("the time in its TSIG is too far from this machine's: check the clocks")]
+    Time,
+}
+
+impl Replies {
+    /// §5.3.1.
+    const MAX_UNSIGNED: usize = 99;
+
+    /// Signs `request`.
+    pub fn to(request: &mut Vec<u8>, key: Arc<Key>) -> Self {
+        let mut signer = Signer::new(key);
+        signer.sign(request);
+        Self { signer: Signer { has_signed: false, ..signer }, unsigned: Default::default() }
+    }
+
+    /// Takes the next message. False if it has no TSIG, so that only a later one can vouch for it.
+    pub fn check(&mut self, message: &[u8]) -> Result<bool, BadReply> {
+        let (Self { signer, unsigned: (earlier, count) }, parts) = (self, split(message));
+        let Some((message, fields, mac)) = parts else {
+            if !signer.has_signed || *count == Self::MAX_UNSIGNED {
+                return Err(BadReply::Unsigned);
+            }
+            earlier.extend_from_slice(message);
+            *count += 1;
+            return Ok(false);
+        };
+        if fields.error != TsigRcode::NOERROR {
+            return Err(BadReply::Rejected(fields.error));
+        }
+        earlier.extend_from_slice(&message);
+        let expected = signer.mac(earlier, &fields);
+        if fields.names != signer.key.names
+            || constant_time::verify_slices_are_equal(&expected, &mac).is_err()
+        {
+            return Err(BadReply::Forged);
+        } else if now_s().abs_diff(fields.time_s) > fields.fudge_s.into() {
+            return Err(BadReply::Time);
+        }
+        (signer.last_mac, signer.has_signed, *count) = (Some(mac), true, 0);
+        earlier.clear();
+        Ok(true)
+    }
+}
+
 /// ANY, and zero.
 const CLASS_AND_TTL: [u8; 6] = [0, 255, 0, 0, 0, 0];
 

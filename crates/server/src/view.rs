@@ -131,6 +131,9 @@ pub struct View {
     pub fenced: u64,
     /// Present while some of those versions are fenced early.
     pub undecided: Option<Undecided>,
+    /// No version beyond the [newest](Self::newest) had been published anywhere when this time came, so a
+    /// query that had arrived by then passes all fences.
+    pub current_until: Duration,
     /// The lease covers queries that arrived at or before this time, which may be in the past.
     pub lease_until: Duration,
     /// If that is kept in the past because the machine may be paused: when its grants run out.
@@ -168,7 +171,9 @@ impl View {
     #[inline]
     pub fn needed_by(&self, arrived: Duration) -> Option<u64> {
         let spared = self.undecided.filter(|it| arrived <= it.spared_until);
-        (arrived <= self.lease_until).then_some(spared.map_or(self.fenced, |it| it.above))
+        let fenced = spared.map_or(self.fenced, |it| it.above);
+        let current = self.newest().filter(|_| arrived <= self.current_until);
+        (arrived <= self.lease_until).then(|| current.map_or(fenced, |it| fenced.min(it.height())))
     }
 
     /// How long its lease lasts after an arrival at this time, whatever pause has come since.

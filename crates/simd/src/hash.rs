@@ -3,7 +3,7 @@
 use crate::Simd;
 use blake3::hazmat::{HasherExt as _, hash_derive_key_context};
 
-/// So many messages are hashed at once.
+/// So many messages are hashed at once with AVX-512, and half as many with AVX2.
 pub(crate) const LANES: usize = 16;
 /// A message that is longer has a tree of its own, which is left to the `blake3` crate.
 const CHUNK_BYTES: usize = 1024;
@@ -57,7 +57,7 @@ pub(crate) fn each_by(
     let is_short = |[head, tail]: &Message| head.len() + tail.len() <= CHUNK_BYTES;
     let mut hashes = Vec::with_capacity(messages.len());
     for run in messages.chunk_by(|a, b| is_short(a) && is_short(b)) {
-        match simd.filter(|simd| simd.is_avx512() && run.len() >= MIN_MESSAGES) {
+        match simd.filter(|_| run.len() >= MIN_MESSAGES) {
             Some(simd) => simd.keyed_each(mode, key, run, &mut hashes),
             None => hashes.extend(run.iter().map(alone)),
         }

@@ -1,9 +1,9 @@
-//! Curve25519 and P-256 on eight values at once, and BLAKE3 on sixteen, in the lanes of AVX-512 or AVX2.
+//! Curve25519, P-256 and SHA-512 on eight values at once, and BLAKE3 on sixteen, in the lanes of AVX-512 or AVX2.
 //!
 //! **Rule:** secrets go only to [`nonce::derive`], [`FixedBase::times_each`] and
 //! [`FixedBase::confirms`]. Those take constant time, which a test checks step by step.
 //!
-//! **Rule:** every result is the one that `curve25519-dalek`, `p256` or `blake3` gives, so replicas with and
+//! **Rule:** every result is the one that `curve25519-dalek`, `p256`, `sha2` or `blake3` gives, so replicas with and
 //! without these instructions agree. [`compare`] checks that at each start, in the tests and in the
 //! fuzzer.
 
@@ -17,6 +17,7 @@ mod avx512;
 #[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
 #[cfg_attr(target_arch = "x86_64", path = "x86.rs")]
 mod backend;
+pub mod challenge;
 pub mod compare;
 pub mod hash;
 mod key_tables;

@@ -2,6 +2,7 @@
 
 use crate::{
     LANES, Signed,
+    challenge::Parts,
     hash::{self, Hash, Message, Mode},
     nonce::Block,
     p256::Arithmetic,
@@ -36,6 +37,10 @@ impl Simd {
     }
 
     pub fn verify(self, _: &[Signed]) -> [bool; LANES] {
+        match self.0 {}
+    }
+
+    pub fn challenges(self, _: &[Parts]) -> Vec<Scalar> {
         match self.0 {}
     }
 

@@ -4,6 +4,7 @@
 
 use crate::{
     LANES, Signed, avx2, avx512,
+    challenge::Parts,
     hash::{self, Hash, Message, Mode},
     nonce::Block,
     p256::Arithmetic,
@@ -83,7 +84,7 @@ impl Simd {
         dispatch!(self, |simd| simd)
     }
 
-    /// Appends the BLAKE3 hashes of messages that have at most one chunk each. Only for AVX-512.
+    /// Appends the BLAKE3 hashes of messages that have at most one chunk each.
     pub(crate) fn keyed_each(
         self,
         mode: Mode,
@@ -91,12 +92,21 @@ impl Simd {
         messages: &[Message],
         hashes: &mut Vec<Hash>,
     ) {
-        avx512::keyed_each(*self.as_ref(), mode, key, messages, hashes);
+        dispatch!(self, |simd| simd.keyed_each(mode, key, messages, hashes));
     }
 
     /// The verdicts of [`Signed::verify`] on up to eight signatures.
     pub fn verify(self, signatures: &[Signed]) -> [bool; LANES] {
         dispatch!(self, |simd| simd.verify(signatures))
+    }
+
+    /// As [`challenge::of`](crate::challenge::of), for each.
+    pub fn challenges(self, all: &[Parts]) -> Vec<Scalar> {
+        let mut challenges = Vec::with_capacity(all.len());
+        for group in all.chunks(LANES) {
+            challenges.extend(&dispatch!(self, |simd| simd.challenges(group))[..group.len()]);
+        }
+        challenges
     }
 
     /// Gives nothing for a key under which no signature is valid.

@@ -10,10 +10,15 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::{SiteCard, handover::MIN_SEGMENTED_BYTES};
 use std::{
+    fs::File,
     io::ErrorKind,
-    net::{SocketAddr, TcpListener, UdpSocket},
+    net::{IpAddr, SocketAddr, TcpListener, TcpStream, UdpSocket},
     os::unix::fs::{MetadataExt, PermissionsExt},
+    time::Duration,
 };
+
+/// For a call to this very machine.
+const CALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Fails on what the warden would refuse or set aside, and on routes with which no recovery could end.
 /// Returns what is merely doubtful.
@@ -50,17 +55,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     if config.http_listen.port() != card.http_port {
         warnings.push(format!("operators ask port {}, which is not http_listen", card.http_port));
     }
-    // The site itself may hold the ports that it has had so far.
-    if let Some(good) = Config::last_good(folder) {
-        let old_ports: Vec<_> =
-            good.dns_listen.iter().chain([&good.http_listen]).map(SocketAddr::port).collect();
-        let new = config.dns_listen.iter().chain([&config.http_listen]);
-        for address in new.filter(|address| !old_ports.contains(&address.port())) {
-            if TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
-                warnings.push(format!("another program listens on {address}"));
-            }
-        }
-    }
+    warnings.extend(check_ports(folder, &handout, card.host)?);
     let secret_config = config.holds_secrets().then(|| folder.config_file());
     for path in [folder.warden_dir(), folder.secrets_dir()].into_iter().chain(secret_config) {
         if path.metadata().is_ok_and(|about| about.permissions().mode() & 0o077 != 0) {
@@ -95,6 +90,47 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     Ok(warnings)
 }
 
+/// Fails if the site is down, and another program has one of its ports. A site that runs may itself
+/// hold those that it has had so far, and a new one that is taken gives a warning.
+fn check_ports(folder: &Folder, handout: &Handout, host: IpAddr) -> Result<Vec<String>> {
+    let config = &handout.config;
+    let public = |it: &Config| [&it.dns_listen[..], &[it.http_listen]].concat();
+    let is_taken = |at: &SocketAddr| {
+        let is_for_dns = config.dns_listen.contains(at);
+        has_listener(*at, host)
+            || is_for_dns && UdpSocket::bind(at).is_err_and(|it| it.kind() == ErrorKind::AddrInUse)
+    };
+    // A warden that starts meanwhile waits for this lock.
+    let warden_dir = File::open(folder.warden_dir()).ok();
+    if warden_dir.as_ref().is_some_and(|it| it.try_lock().is_ok()) {
+        let peer_ports = [0, 1].into_iter().flat_map(|number| handout.peer_ports(number));
+        let for_peers = peer_ports.map(|port| SocketAddr::new(config.peer_listen, port));
+        if let Some(address) = public(config).into_iter().chain(for_peers).find(is_taken) {
+            bail!(
+                "another program listens on {address}: stop it, or give the site another address"
+            );
+        }
+        return Ok(Vec::new());
+    }
+    let Some(good) = Config::last_good(folder) else { return Ok(Vec::new()) };
+    let is_new = |at: &SocketAddr| public(&good).iter().all(|old| old.port() != at.port());
+    let taken = public(config).into_iter().filter(is_new).filter(is_taken);
+    Ok(taken.map(|address| format!("another program listens on {address}")).collect())
+}
+
+/// The site's user may bind port 53 only inside its service. It can still call that port.
+fn has_listener(address: SocketAddr, host: IpAddr) -> bool {
+    match TcpListener::bind(address).map_err(|error| error.kind()) {
+        Err(ErrorKind::PermissionDenied) => {
+            let takes_host = address.ip().is_unspecified() && address.is_ipv4() == host.is_ipv4();
+            let ips = [address.ip()].into_iter().chain(takes_host.then_some(host));
+            let call = |ip| TcpStream::connect_timeout(&(ip, address.port()).into(), CALL_TIMEOUT);
+            ips.filter(|ip| is_own(*ip)).any(|ip| call(ip).is_ok())
+        }
+        bound => matches!(bound, Err(ErrorKind::AddrInUse)),
+    }
+}
+
 /// Fails on a witness that would count as none. Returns a warning if it could be better.
 fn check_witness(file: Option<WitnessFile>) -> Result<Option<String>> {
     let none = "site.toml names no witness, so the site cannot tell by itself if its disk is \
@@ -106,7 +142,7 @@ fn check_witness(file: Option<WitnessFile>) -> Result<Option<String>> {
 }
 
 /// Nothing on this machine tells address translation from a folder that was copied to another.
-fn lacks_host(host: std::net::IpAddr) -> Option<String> {
+fn lacks_host(host: IpAddr) -> Option<String> {
     (!is_own(host)).then(|| {
         format!(
             "this machine lacks {host}, the address on its card, and is cut off unless a gateway \

@@ -69,8 +69,8 @@ pub struct Config {
     pub no_witness: bool,
     /// The most that a replica sends and receives in transfers of the zone, in megabytes a second.
     pub transfer_mb_per_s: Option<NonZeroU32>,
-    /// The most memory that one replica may take, in megabytes. Unless set, three quarters of the
-    /// machine's, or all of it under `stop_first`.
+    /// The most memory that one replica may take, in megabytes. Unless set, the machine's less a
+    /// quarter or 2 GiB, whichever is less, or all of it under `stop_first`.
     pub memory_mb: Option<NonZeroU32>,
     /// For a machine without the memory for two replicas: a recovery ends the old one first, and
     /// the site counts as one of the faults until the new one is in force.

@@ -192,11 +192,16 @@ fn malformed(path: &Path) -> String {
 
 /// As [`write()`], in JSON that people can read. An object begins with its format.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, json_text(value)?)
+}
+
+/// What [`write_json`] writes.
+pub fn json_text(value: &impl Serialize) -> serde_json::Result<String> {
     let mut text = serde_json::to_string_pretty(value)? + "\n";
     if text.starts_with("{\n") && serde_json::to_value(value)?.get("format").is_none() {
         text.insert_str(2, &format!("  \"format\": {FORMAT},\n"));
     }
-    write(path, text)
+    Ok(text)
 }
 
 /// Makes a folder that only its owner can enter.

@@ -17,7 +17,7 @@ use septet_zone::{
 use std::{hint::black_box, sync::Arc, time::Instant};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: septet_alloc::Allocator = septet_alloc::Allocator;
 
 const VALIDITY: Validity = Validity { inception: 0, expiration: 1 << 30 };
 const BATCHES: usize = 200;

@@ -5,6 +5,7 @@
 //! generic one of RFC 3597, which every reader must accept. Comment lines, the
 //! [`frame`](crate::frame), let the import tell whether a copy is whole, and of which version.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, Write};
@@ -23,7 +24,7 @@ use crate::undelegated::{self, Undelegated};
 use crate::{Leaf, Owner, Record, Records, Snapshot, nsec3};
 
 /// How many leaves one thread writes out at a time, and how many such pieces wait at most.
-const PIECE_LEAVES: usize = 256;
+pub(crate) const PIECE_LEAVES: usize = 1024;
 const BATCH_PIECES: usize = 64;
 
 /// Writes the signed zone, with its NSEC3 chain and its seal. `out` needs no buffer.
@@ -40,9 +41,13 @@ pub fn export_with_progress(
     let (records, trie) = (records_of(snapshot)?, snapshot.trie());
     let apex_key = nsec3::hash(snapshot.origin().as_slice());
     let apex = records.of_leaf(trie.get(&apex_key).expect("it has the SOA"));
-    let others = trie.scan(Prefix::ALL).filter(|(key, _)| *key != apex_key).map(|(_, value)| value);
-    let progress = |done| progress(done as f64 / trie.len() as f64);
-    write_file(snapshot, apex, others, |value| records.of_leaf(value), out, progress)
+    let parts = trie.parts(PIECE_LEAVES);
+    let of_part = |part: &Prefix| {
+        let others = trie.scan(*part).filter(|(key, _)| *key != apex_key);
+        Vec::from_iter(others.flat_map(|(_, value)| records.of_leaf(&value)))
+    };
+    let progress = |done| progress(done as f64 / parts.len() as f64);
+    write_file(snapshot, apex, parts.iter().copied(), of_part, out, progress)
 }
 
 pub(crate) fn records_of(snapshot: &Snapshot) -> io::Result<Records<'_>> {
@@ -56,7 +61,7 @@ fn opening_lines(snapshot: &Snapshot) -> String {
     format!("{OPENING}\n{VERSION} {version}\n{}", stamp.unwrap_or_default())
 }
 
-/// Writes the `apex`, which begins with the SOA, and the `records` of each of the `others`. Tells
+/// Writes the `apex`, which begins with the SOA, and the `records` of each of the other pieces. Tells
 /// `progress` how many of those are done.
 pub(crate) fn write_file<T: Sync>(
     snapshot: &Snapshot,
@@ -71,38 +76,49 @@ pub(crate) fn write_file<T: Sync>(
     out.write_all(
         apex_text.replacen('\n', &format!("\n{}", opening_lines(snapshot)), 1).as_bytes(),
     )?;
-    let make = |piece: &[T]| (lines(piece.iter().flat_map(&records)), piece.len());
-    in_pieces(others, make, |(lines, count)| {
-        let (text, sum) = lines?;
-        total += sum;
-        done += count;
-        progress(done);
-        out.write_all(text.as_bytes())
-    })?;
+    in_pieces(
+        others,
+        |piece| lines(records(piece).into_iter()),
+        |lines| {
+            let (text, sum) = lines?;
+            total += sum;
+            done += 1;
+            progress(done);
+            out.write_all(text.as_bytes())
+        },
+    )?;
     writeln!(out, "{}", total.closing_line())?;
     out.flush()
 }
 
-/// Has all cores `make` something of each piece of `items`, and gives the results to `take` in order.
+/// Has all cores `make` something of each of the `pieces`, and gives the results to `take` in order.
 pub(crate) fn in_pieces<T: Sync, U: Send>(
-    items: impl Iterator<Item = T>,
-    make: impl Fn(&[T]) -> U + Sync,
+    pieces: impl Iterator<Item = T>,
+    make: impl Fn(&T) -> U + Sync,
     mut take: impl FnMut(U) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut items = items.peekable();
-    while items.peek().is_some() {
-        let batch = Vec::from_iter(items.by_ref().take(BATCH_PIECES * PIECE_LEAVES));
-        let pieces: Vec<U> = batch.par_chunks(PIECE_LEAVES).map(&make).collect();
-        pieces.into_iter().try_for_each(&mut take)?;
+    let mut pieces = pieces.peekable();
+    while pieces.peek().is_some() {
+        let batch = Vec::from_iter(pieces.by_ref().take(BATCH_PIECES));
+        let results: Vec<U> = batch.par_iter().map(&make).collect();
+        results.into_iter().try_for_each(&mut take)?;
     }
     Ok(())
 }
 
 fn lines(records: impl Iterator<Item = Record>) -> io::Result<(String, Sum)> {
+    summed(records, |text, record| line(text, &record))
+}
+
+/// The `line` of each of the `items`, and their sum.
+fn summed<T>(
+    items: impl Iterator<Item = T>,
+    mut line: impl FnMut(&mut String, T) -> fmt::Result,
+) -> io::Result<(String, Sum)> {
     let (mut text, mut sum) = (String::new(), Sum::default());
-    for record in records {
+    for item in items {
         let start = text.len();
-        line(&mut text, &record).map_err(io::Error::other)?;
+        line(&mut text, item).map_err(io::Error::other)?;
         sum += Sum::of_line(&text.as_bytes()[start..]);
     }
     Ok((text, sum))
@@ -114,30 +130,41 @@ pub fn export_owners<'a>(
     snapshot: &Snapshot,
     undelegated: &[Undelegated],
     marked: &[Marked],
-    name_of: impl Fn(Owner) -> &'a str,
+    name_of: impl Fn(Owner) -> &'a str + Sync,
     mut out: impl Write,
 ) -> io::Result<()> {
-    let (mut line, mut total) = (String::new(), Sum::default());
+    let (trie, mut total) = (snapshot.trie(), Sum::default());
     out.write_all(opening_lines(snapshot).as_bytes())?;
-    let cuts = snapshot.trie().scan(Prefix::ALL).filter_map(|(_, value)| {
-        let leaf = Some(Leaf::new(&value)).filter(Leaf::is_delegation)?;
-        Some((leaf.name().to_vec(), leaf.owner(), true))
-    });
-    let others = undelegated.iter().map(|it| (it.name.as_slice().to_vec(), it.owner, false));
-    let mut write = |name: &[u8], words: &[&str], marked: Option<&Marked>| {
-        line.clear();
-        owners_line(&mut line, name, words, marked).map_err(io::Error::other)?;
-        total += Sum::of_line(line.as_bytes());
-        out.write_all(line.as_bytes())
+    let mut write = |lines: io::Result<(String, Sum)>| {
+        let (text, sum) = lines?;
+        total += sum;
+        out.write_all(text.as_bytes())
     };
     let mut marked = BTreeMap::from_iter(marked.iter().map(|it| (it.name.as_slice(), it)));
-    for (name, owner, is_cut) in cuts.chain(others) {
-        let (words, marked) = ([name_of(owner), undelegated::KEYWORD], marked.remove(&name[..]));
-        let is_plain =
-            is_cut || owner == Owner::REGISTRY || marked.is_some_and(|it| it.marks.holds.any());
-        write(&name, if is_plain { &words[..1] } else { &words }, marked)?;
+    let cut = |text: &mut String, leaf: Cow<[u8]>| {
+        let leaf = Leaf::new(&leaf);
+        owners_line(text, leaf.name(), &[name_of(leaf.owner())], marked.get(leaf.name()).copied())
+    };
+    let cuts = |part: &Prefix| {
+        let leaves = trie.scan(*part).map(|(_, leaf)| leaf);
+        summed(leaves.filter(|leaf| Leaf::new(leaf).is_delegation()), cut)
+    };
+    in_pieces(trie.parts(PIECE_LEAVES).into_iter(), cuts, &mut write)?;
+    let is_cut =
+        |name| trie.read(&nsec3::hash(name)).is_some_and(|it| Leaf::new(&it).is_delegation());
+    marked.retain(|name, _| !is_cut(name));
+    for piece in undelegated.chunks(PIECE_LEAVES) {
+        write(summed(piece.iter(), |text, Undelegated { name, owner, .. }| {
+            let (words, marked) =
+                ([name_of(*owner), undelegated::KEYWORD], marked.remove(name.as_slice()));
+            let is_plain =
+                *owner == Owner::REGISTRY || marked.is_some_and(|it| it.marks.holds.any());
+            owners_line(text, name.as_slice(), if is_plain { &words[..1] } else { &words }, marked)
+        }))?;
     }
-    marked.into_iter().try_for_each(|(name, reserved)| write(name, &[NO_OWNER], Some(reserved)))?;
+    write(summed(marked.into_iter(), |text, (name, it)| {
+        owners_line(text, name, &[NO_OWNER], Some(it))
+    }))?;
     writeln!(out, "{}", total.closing_line())?;
     out.flush()
 }

@@ -79,6 +79,11 @@ pub fn check_line(line: &[u8]) -> Result<(), &'static str> {
     }
 }
 
+/// Whether a file with this `line` [is an export](Frame::is_export).
+pub(crate) fn marks_export(line: &[u8]) -> bool {
+    [OPENING, CLOSING].iter().any(|it| line.trim_ascii_start().starts_with(it.as_bytes()))
+}
+
 /// Which sealed version an export shows. The later fields are those of its [`Claim`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Version {

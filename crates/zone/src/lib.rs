@@ -35,7 +35,10 @@ pub mod undelegated;
 mod zonemd;
 
 pub use answer::Snapshot;
-pub use draft::{CLUSTER_KEY_PREFIX, Delegation, Draft, Place, Unsigned, differences, touched};
+pub use draft::{
+    CLUSTER_KEY_PREFIX, Delegation, Draft, Place, Replacement, Unsigned, differences, is_in_pool,
+    touched,
+};
 pub use export::{export, export_owners, export_with_progress, rdata_text};
 pub use fact::Fact;
 pub use import::{ImportError, Imported, Note, import};

@@ -31,6 +31,25 @@ pub fn suffixes(name: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// The names from `name` up to just below `top`, which it is within.
+pub fn below<'a>(name: &'a [u8], top: &[u8]) -> impl Iterator<Item = &'a [u8]> {
+    suffixes(name).take_while(|suffix| suffix.len() > top.len())
+}
+
+/// As [`below`], from the top down.
+pub fn path<'a>(name: &'a [u8], top: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    let (mut lengths, mut count) = ([0_u8; 127], 0);
+    for (length, suffix) in lengths.iter_mut().zip(below(name, top)) {
+        (*length, count) = (suffix.len() as u8, count + 1);
+    }
+    (0..count).rev().map(move |at| &name[name.len() - usize::from(lengths[at])..])
+}
+
+/// The labels of a name in wire form, each with its length byte.
+pub(crate) fn labels(mut wire: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || wire.split_off(..1 + usize::from(*wire.first()?)))
+}
+
 /// Checks an owner name. `labels` are its labels below the origin, in wire form and lower case.
 pub fn check(labels: &[u8], origin_bytes: usize) -> Result<(), UnsafeName> {
     (labels.len() + origin_bytes <= MAX_OWNER_BYTES).then_some(()).ok_or(UnsafeName::TooLong)

@@ -10,7 +10,23 @@ pub(crate) const PARAM_RDATA: [u8; 5] = [1, 0, 0, 0, 0];
 
 /// The hash of a name, which is the key of its leaf. The name is in wire form and lower case.
 pub fn hash(name: &[u8]) -> Key {
-    Sha1::digest(name).into()
+    hash_joined(name, &[])
+}
+
+/// The same for a name in two pieces. Nearly every name fits into one block with its padding (RFC 3174 §4).
+#[inline]
+pub(crate) fn hash_joined(head: &[u8], tail: &[u8]) -> Key {
+    let (length, mut block) = (head.len() + tail.len(), [0; 64]);
+    if length + 1 + size_of::<u64>() > block.len() {
+        return Sha1::new().chain_update(head).chain_update(tail).finalize().into();
+    }
+    block[..head.len()].copy_from_slice(head);
+    block[head.len()..length].copy_from_slice(tail);
+    block[length] = 0x80;
+    block[56..].copy_from_slice(&(8 * length as u64).to_be_bytes());
+    let mut state = [0x6745_2301, 0xefcd_ab89, 0x98ba_dcfe, 0x1032_5476, 0xc3d2_e1f0];
+    sha1::block_api::compress(&mut state, &[block]);
+    state.map(u32::to_be_bytes).as_flattened().try_into().expect("five words make a key")
 }
 
 /// The first label of an NSEC3 record's owner in wire form: a length, and the hash in base32hex.
@@ -43,4 +59,18 @@ pub(crate) fn bitmap(types: impl IntoIterator<Item = Rtype>) -> RtypeBitmap<Vec<
         let Ok(()) = bitmap.add(rtype);
     }
     bitmap.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_of_any_length_in_any_two_pieces_has_its_sha_1() {
+        let longest = Vec::from_iter(1..=255);
+        for name in (0..=longest.len()).map(|length| &longest[..length]) {
+            let digest = Key::from(Sha1::digest(name));
+            assert!((0..=name.len()).all(|at| hash_joined(&name[..at], &name[at..]) == digest));
+        }
+    }
 }

@@ -13,7 +13,7 @@ use domain::base::iana::Rtype;
 
 use crate::draft::is_address;
 use crate::trie::{Changes, Key};
-use crate::{Leaf, Name, Node, Owner, Record, Trie};
+use crate::{Draft, Leaf, Name, Node, Owner, Record, Trie};
 
 /// The keys of the extra entries start so. No name has such a hash.
 const ENTRY_PREFIX: [u8; 12] = [0; 12];
@@ -99,6 +99,11 @@ pub(crate) fn attached(key: &Key, value: &[u8]) -> Option<Attached> {
     })
 }
 
+/// Copies of the leaves that are no delegations.
+pub fn own_leaves(zone: &Draft) -> Vec<Vec<u8>> {
+    zone.leaves_where(|leaf| !leaf.is_delegation())
+}
+
 /// Each name at and below which there are only addresses, with the names that have them.
 pub fn hosts_by_name<'a>(leaves: impl Iterator<Item = Leaf<'a>>) -> BTreeMap<Name, BTreeSet<Name>> {
     let has_only_addresses = |leaf: &Leaf| {
@@ -126,33 +131,28 @@ pub fn hosts_by_name<'a>(leaves: impl Iterator<Item = Leaf<'a>>) -> BTreeMap<Nam
 /// The highest names at and below which there are only addresses, of which a delegation uses one
 /// and the apex none. If all of them are below it and used, the name is `registrar`'s. Otherwise it
 /// may be a name such as `nic` or `ns`, and is the registry's. No suffix such as `co` is among them.
-pub fn above_orphan_glue<'a, I: Iterator<Item = Leaf<'a>>>(
-    leaves: impl Fn() -> I,
+///
+/// `own` is what [`own_leaves`] gives for the `zone`.
+pub fn above_orphan_glue(
+    zone: &Draft,
+    own: &[Vec<u8>],
     registrar: Owner,
     is_suffix: impl Fn(&Name) -> bool,
 ) -> Vec<Undelegated> {
-    let mut all = hosts_by_name(leaves());
+    let mut all = hosts_by_name(own.iter().map(|it| Leaf::new(it)));
     all.retain(|name, _| !is_suffix(name));
     let is_highest = |name: &Name| name.parent().is_some_and(|parent| !all.contains_key(&parent));
-    let highest = || all.iter().filter(|(name, _)| is_highest(name));
-    let hosts: BTreeSet<&[u8]> =
-        highest().flat_map(|(_, hosts)| hosts).map(|it| it.as_slice()).collect();
-    let (mut of_apex, mut used) = (BTreeSet::new(), BTreeSet::new());
-    for leaf in leaves().take_while(|_| !hosts.is_empty()) {
-        let servers = leaf.rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas());
-        let users = if leaf.is_delegation() { &mut used } else { &mut of_apex };
-        users.extend(servers.filter(|server| hosts.contains(server)));
-    }
+    let of_apex = zone.apex().rrset(Rtype::NS).into_iter().flat_map(|rrset| rrset.rdatas());
+    let of_apex = BTreeSet::from_iter(of_apex);
+    let serves_apex = |host: &Name| of_apex.contains(host.as_slice());
+    let highest = all.iter().filter(|(name, all)| is_highest(name) && !all.iter().any(serves_apex));
+    let hosts = highest.clone().flat_map(|(_, hosts)| hosts).map(|it| it.as_slice());
+    let used = zone.used_servers(&hosts.collect());
     let judge = |(name, hosts): (&Name, &BTreeSet<Name>)| {
-        let count =
-            |set: &BTreeSet<&[u8]>| hosts.iter().filter(|it| set.contains(it.as_slice())).count();
-        let is_only_glue = count(&used) == hosts.len() && !hosts.contains(name);
+        let count = hosts.iter().filter(|it| used.contains(it.as_slice())).count();
+        let is_only_glue = count == hosts.len() && !hosts.contains(name);
         let owner = if is_only_glue { registrar } else { Owner::REGISTRY };
-        (count(&used) > 0 && count(&of_apex) == 0).then(|| Undelegated {
-            name: name.clone(),
-            owner,
-            hosts: hosts.clone(),
-        })
+        (count > 0).then(|| Undelegated { name: name.clone(), owner, hosts: hosts.clone() })
     };
-    highest().filter_map(judge).collect()
+    highest.filter_map(judge).collect()
 }

@@ -329,10 +329,15 @@ func checkAck(site int, update [32]byte, rcode, ede int, option []byte) (roster 
 		}
 		node = keyed("septet 1 two trees of findings..", join(low, high))
 	}
+	var pending []string
+	if rest[84] == 2 { // The zone has changed since the serial's last tick.
+		pending = []string{fmt.Sprint("pending=", le.Uint32(rest[93:])), fmt.Sprint("since=", le.Uint64(rest[97:]))}
+		rest = join(rest[:93], rest[105:])
+	}
 	seal, keys := rest[:157], rest[157:]
 	var text []byte
-	for _, s := range []string{"septet=1", fmt.Sprint("height=", le.Uint64(seal)), fmt.Sprint("serial=", le.Uint32(seal[8:])),
-		fmt.Sprint("time_ms=", le.Uint64(seal[12:])), fmt.Sprintf("roster=%x", seal[20:52]), fmt.Sprintf("root=%x", seal[52:84]), "whole=true"} {
+	for _, s := range append([]string{"septet=1", fmt.Sprint("height=", le.Uint64(seal)), fmt.Sprint("serial=", le.Uint32(seal[8:])),
+		fmt.Sprint("time_ms=", le.Uint64(seal[12:])), fmt.Sprintf("roster=%x", seal[20:52]), fmt.Sprintf("root=%x", seal[52:84]), "whole=true"}, pending...) {
 		text = append(append(text, byte(len(s))), s...)
 	}
 	covered := join(u16(tTXT), []byte{15, 2}, u32(0), u32(int(le.Uint32(seal[89:]))), u32(int(le.Uint32(seal[85:]))),

@@ -22,7 +22,6 @@ use crate::cluster::tolerated;
 const CALM: Duration = Duration::from_secs(14);
 /// Longer than a warden waits for a handover before it restarts the old replica.
 const LONG: Duration = Duration::from_secs(24);
-const WHOLE_AGAIN_WITHIN: Duration = Duration::from_secs(90);
 const HOUR_S: i64 = 3_600;
 /// Just over what voters allow, within the day that the log follows, and beyond that day.
 const DATE_STEPS_S: [i64; 5] = [15, HOUR_S, 20 * HOUR_S, 72 * HOUR_S, 365 * 24 * HOUR_S];
@@ -59,16 +58,6 @@ pub fn inject(machines: &mut Machines, kinds: &[Disaster], seed: u64, list: &Pat
     super::write(list, &injector.done).and(outcome)
 }
 
-/// Waits until no site counts as a fault.
-pub fn wait_until_whole(machines: &Machines) -> Result<()> {
-    let deadline = Instant::now() + WHOLE_AGAIN_WITHIN;
-    while !machines.all_serve()? {
-        ensure!(Instant::now() < deadline, "some site is still a fault: see last-status.json");
-        sleep(Duration::from_millis(200));
-    }
-    Ok(())
-}
-
 struct Injector<'a> {
     machines: &'a mut Machines,
     rng: ChaCha8Rng,
@@ -98,7 +87,7 @@ impl Injector<'_> {
 
     fn calm(&self) -> Result<()> {
         sleep(CALM);
-        wait_until_whole(self.machines)
+        self.machines.wait_until_whole()
     }
 
     fn any_sites(&mut self, count: usize) -> Vec<u8> {
@@ -210,7 +199,7 @@ impl Injector<'_> {
             this.machines.lose_disk(unlucky[0])?;
             unlucky[1..].iter().try_for_each(|&site| this.machines.damage_disk(site, &mut damage))
         });
-        let outcome = outcome.and_then(|()| wait_until_whole(self.machines));
+        let outcome = outcome.and_then(|()| self.machines.wait_until_whole());
         self.end(fault);
         outcome
     }

@@ -126,14 +126,10 @@ impl Machines {
         self.wardens.keys().copied().filter(has_candidate).collect()
     }
 
-    /// Whether `septet status` calls every site serving, and no fault is used up.
-    pub(super) fn all_serve(&self) -> Result<bool> {
-        let mut status = Command::new(&self.septet);
-        status.args(["status", "--json", "--cluster"]).arg(self.dir.join("cluster.json"));
-        let printed = status.env("STATE_DIRECTORY", &self.dir).output()?.stdout;
-        fs::write(self.dir.join("last-status.json"), &printed)?;
-        let status: serde_json::Value = serde_json::from_slice(&printed).unwrap_or_default();
-        Ok(status["faults_to_spare"] == crate::cluster::tolerated(self.ids.len()))
+    /// Waits until the status counts no site as a fault.
+    pub fn wait_until_whole(&self) -> Result<()> {
+        let tolerated = crate::cluster::tolerated(self.ids.len());
+        super::sites::await_status(&self.septet, &self.dir, |it| it["faults_to_spare"] == tolerated)
     }
 
     /// The sites' clocks follow within a second or two.

@@ -402,7 +402,10 @@ impl Injector<'_> {
             this.sites.bring_back(&[site], Means::Stop)?;
             sleep(CALM);
             Ok(())
-        })
+        })?;
+        // It is judged as a sound site from here on. But the documents set no time for its repair,
+        // and until then it cannot help the others through a further fault.
+        self.sites.wait_until_sound(site)
     }
 }
 

@@ -4,13 +4,17 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use serde_json::Value;
 
 use super::watch::Watch;
 use crate::cluster::{Cluster, Replica};
+
+const WHOLE_AGAIN_WITHIN: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy)]
 pub enum Means {
@@ -99,6 +103,14 @@ impl Sites {
         self.for_each(&[site], if cold { &["recover", "--cold"] } else { &["recover"] })
     }
 
+    /// Promise D39: a site with a lost or old disk comes back to vote by itself.
+    pub fn wait_until_sound(&self, site: u8) -> Result<()> {
+        let is_sound = |row: &Value| row["id"] == site && row["is_faulty"] == false;
+        await_status(&self.septet, &self.dir, |status| {
+            status["replicas"].as_array().is_some_and(|rows| rows.iter().any(is_sound))
+        })
+    }
+
     /// Cuts these links, from one site to another, and mends all others.
     pub fn cut(&self, links: &[(u8, u8)]) -> Result<()> {
         let listed: Vec<_> = links.iter().map(|(from, to)| format!("{from}>{to}")).collect();
@@ -140,6 +152,22 @@ impl Sites {
             let all: Vec<_> = sites.iter().map(|&site| scope.spawn(move || one(site))).collect();
             all.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
         })
+    }
+}
+
+/// Waits until the faults that `septet status --json` shows for the cluster in `dir` are over.
+pub fn await_status(septet: &Path, dir: &Path, are_over: impl Fn(&Value) -> bool) -> Result<()> {
+    let deadline = Instant::now() + WHOLE_AGAIN_WITHIN;
+    loop {
+        let mut status = Command::new(septet);
+        status.args(["status", "--json", "--cluster"]).arg(dir.join("cluster.json"));
+        let printed = status.env("STATE_DIRECTORY", dir).output()?.stdout;
+        fs::write(dir.join("last-status.json"), &printed)?;
+        if are_over(&serde_json::from_slice(&printed).unwrap_or_default()) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "some site is still a fault: see last-status.json");
+        thread::sleep(Duration::from_millis(200));
     }
 }
 

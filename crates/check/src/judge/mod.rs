@@ -1,4 +1,4 @@
-//! Holds a history against the promises. `docs/promises.md` gives the argument for each check.
+//! Holds a history against the promises. `journal/the-check-in-full.md` gives the argument for each check.
 //!
 //! Safety is judged at every moment, however many sites are down. The list of faults says when the
 //! promises of time apply, which dates a seal may have, when a denial may carry an older SOA, which
@@ -21,12 +21,13 @@ use anyhow::Result;
 use clap::Args;
 
 use crate::faults::Fault;
-use crate::history::{History, Micros, Question};
+use crate::history::{History, Micros, Question, SECOND};
 pub use report::{Check, Report};
 
 /// The time of what never happened.
 const NEVER: Micros = Micros::MAX;
-/// These two are what SECURITY.md gives for the default delay between sites.
+const DEFAULT_DELAY_MS: u32 = 25;
+/// These two are what SECURITY.md gives for that delay between sites.
 const DEFAULT_LEASE_MS: u32 = 160;
 const DEFAULT_QUERY_WAIT_MS: u32 = 500;
 const DEFAULT_NEWS_MS: u32 = 2000;
@@ -43,6 +44,9 @@ pub struct Terms {
     /// How long a site that a rescue has left over may take to learn that an answer is stale
     #[arg(long, default_value_t = DEFAULT_NEWS_MS)]
     pub news_ms: u32,
+    /// The longest one-way delay in the cluster's table
+    #[arg(long, default_value_t = DEFAULT_DELAY_MS)]
+    pub delay_ms: u32,
     /// The history is of `run --scene`, whose only promise of time is that some site answers
     #[arg(long)]
     pub scene: bool,
@@ -72,8 +76,16 @@ impl Default for Terms {
                 serial_period_ms: None,
             },
             news_ms: DEFAULT_NEWS_MS,
+            delay_ms: DEFAULT_DELAY_MS,
             scene: false,
         }
+    }
+}
+
+impl Terms {
+    /// Promise D9: from so long after sites have fallen silent, the others serve.
+    fn finding_absent_us(&self) -> Micros {
+        (3 * SECOND).max(12_000 * Micros::from(self.delay_ms) + 2 * SECOND)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-/// One row of `docs/promises.md`.
+/// One row of `journal/the-check-in-full.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[expect(missing_docs, reason = "CHECKS describes each")]
 pub enum Check {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::answers::{Answer, Fact};
 use super::fates::Fates;
-use super::windows::{FINDING_ABSENT, Windows};
+use super::windows::Windows;
 use super::{Check, NEVER, Report, seconds};
 use crate::faults::Effect;
 use crate::history::{History, Micros, Question, Server};
@@ -75,7 +75,7 @@ fn check_darkness(history: &History, answers: &[&Answer], windows: &Windows, rep
         let excused = excuses.map(|it| (it.to_us.min(to_us) - it.from_us.max(from_us)).max(0));
         let dark_us = to_us - from_us - excused.sum::<Micros>();
         longest_us = longest_us.max(dark_us);
-        report.expect(Check::NotDark, dark_us <= FINDING_ABSENT, || {
+        report.expect(Check::NotDark, dark_us <= windows.terms.finding_absent_us(), || {
             format!("no site answered from {} to {}", seconds(from_us), seconds(to_us))
         });
     }

@@ -18,8 +18,6 @@ const SETTLING: Micros = 5 * SECOND;
 pub const RESUME_WITHIN: Micros = 10 * SECOND;
 /// By so long after it began, a fault has certainly taken hold.
 const ONSET: Micros = SECOND;
-/// Sites serve in an outage only once the others have been silent for 2 s and one lapse of a lease.
-pub const FINDING_ABSENT: Micros = 3 * SECOND;
 
 pub struct Window<'a> {
     pub fault: &'a Fault,
@@ -266,7 +264,7 @@ impl<'a> Windows<'a> {
         let has_just_struck = |it: &Window| {
             matches!(it.fault.effect, Effect::Down | Effect::CutOff | Effect::Impaired)
                 && it.from_us <= to_us
-                && from_us < it.from_us + FINDING_ABSENT
+                && from_us < it.from_us + self.terms.finding_absent_us()
         };
         let is_unsure = may_be_in_doubt || self.all.iter().any(has_just_struck);
         in_reach.count() <= tolerated(self.sites.len()) || (is_unsure && !is_live)

@@ -13,6 +13,7 @@ use septet_check::history::{
 use septet_check::judge::{Check, Report, Terms, judge};
 
 const NOERROR: u8 = 0;
+const SERVFAIL: u8 = 2;
 const NXDOMAIN: u8 = 3;
 const REFUSED: u8 = 5;
 const NOTAUTH: u8 = 9;
@@ -415,7 +416,6 @@ fn no_mark_and_no_servfail_with_three_sites_gone() {
 
 #[test]
 fn a_refusal_in_an_outage_unless_an_update_under_way_can_change_the_answer() {
-    const SERVFAIL: u8 = 2;
     let is_caught = |wanted: fn(&Round, &[u8]) -> bool, after_the_load: bool| {
         let mut case = REAL.clone();
         let mut round = case.round(|it, message| !it.zone_version && wanted(it, message));
@@ -437,6 +437,24 @@ fn a_refusal_in_an_outage_unless_an_update_under_way_can_change_the_answer() {
     assert!(is_caught(|it, _| it.question == Question::Soa, true));
     assert!(is_caught(is_hot_referral, true));
     assert!(is_caught(|_, message| rcode(message) == NXDOMAIN, true));
+}
+
+#[test]
+fn a_refusal_as_an_outage_begins_unless_the_sites_are_so_far_apart_that_it_may_not_be_known() {
+    let is_caught = |after_ms: Micros, delay_ms| {
+        let mut case = REAL.clone();
+        let mut round = case.round(|it, _| !it.zone_version && it.question == Question::Key);
+        let (began_us, terms) = (case.end_us(), Terms { delay_ms, ..Terms::default() });
+        case.faults.clear();
+        case.add_fault(&[1, 2, 3], began_us, began_us + 20 * SECOND);
+        (round.sent_us, round.audit) = (began_us + 1000 * after_ms, false);
+        round.replies[0].message[3] = SERVFAIL;
+        round.replies[0].from = vec![(Server::Replica(7), round.sent_us + 1)];
+        case.history.rounds.push(round);
+        judge(&case.history, &case.faults, &terms).unwrap().violations(Check::ServedInOutage) > 0
+    };
+    assert!(!is_caught(2_900, 25) && is_caught(3_100, 25));
+    assert!(!is_caught(3_900, 164) && is_caught(4_000, 164));
 }
 
 #[test]

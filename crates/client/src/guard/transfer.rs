@@ -110,7 +110,7 @@ impl Core {
         copy: &'a mut Option<Traced>,
     ) -> Result<&'a Snapshot, String> {
         let (cluster, present) = (&self.transfers.cluster, Some(&needs.present));
-        let fetch = || fetch_since(cluster, present, needs.floor, Default::default(), |_| {});
+        let fetch = || fetch_since(cluster, present, needs.floor, <_>::default(), <_>::default());
         let fit = copy.take().filter(|it| needs.are_met_by(it));
         let traced @ (zone, later) =
             &*copy.insert(fit.map_or_else(fetch, Ok).map_err(|it| it.to_string())?);

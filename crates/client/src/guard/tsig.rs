@@ -20,6 +20,11 @@ impl TsigKey {
         Self::parse(&String::from_utf8_lossy(&text)).map_err(|why| FileError::new(path, why))
     }
 
+    /// Those of the file, in its order.
+    pub fn keys(&self) -> &[Arc<Key>] {
+        &self.0
+    }
+
     fn parse(text: &str) -> Result<Self, String> {
         let words = words(text).filter(|words| !words.is_empty()).ok_or(NOT_A_KEY)?;
         let keys = (1..).zip(words.chunks(6)).map(|(place, statement)| {

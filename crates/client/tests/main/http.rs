@@ -52,6 +52,7 @@ pub struct Sealed {
     incarnation: u8,
     level: Level,
     pending: Option<Pending>,
+    salt: Option<septet_zone::Salt>,
 }
 
 impl Sealed {
@@ -63,7 +64,12 @@ impl Sealed {
             incarnation: 1,
             level: Level::NEWEST,
             pending: None,
+            salt: None,
         }
+    }
+
+    fn zone(self) -> Trie {
+        version(self.height).1.with_salt(self.salt)
     }
 
     pub fn between_ticks(self) -> Self {
@@ -92,7 +98,7 @@ impl Sealed {
     }
 
     fn roster(self) -> SealedRoster {
-        let (seal, zone) = version(self.height);
+        let (seal, zone) = (version(self.height).0, self.zone());
         let root = septet_zone::seal::root(&zone.root(), &self.books().root());
         signing::seal(
             &[self.incarnation; 4],
@@ -104,7 +110,7 @@ impl Sealed {
     fn image_parts(self, shown: u8) -> [Vec<u8>; 2] {
         let books = self.books();
         let mut image = borsh::to_vec(&(self.roster().seal, books.root())).unwrap();
-        version(self.height).1.write_to(&mut image).unwrap();
+        self.zone().write_to(&mut image).unwrap();
         let accounts = books.iter().filter(|(key, _)| key[0] == 0x50 && shown >> key[1] & 1 == 1);
         let accounts = Vec::from_iter(accounts.filter_map(|(key, _)| ProvenLeaf::of(&books, key)));
         borsh::to_writer(&mut image, &accounts).unwrap();
@@ -128,7 +134,7 @@ impl Sealed {
     fn shown_by(self, site: u8, nonce: Option<u64>) -> String {
         let (books, SealedRoster { seal, voting_keys }) = (self.books(), self.roster());
         let entries = [Pauses::KEY, [0; 20]].map(|key| ProvenLeaf::of(&books, &key).unwrap());
-        let roots = [version(self.height).1.root(), books.root()];
+        let roots = [self.zone().root(), books.root()];
         let mut reply = borsh::to_vec(&(&seal, roots, entries)).unwrap();
         if let Some(nonce) = nonce {
             let (zone_key, update) = (signing::zone_key(), newest_digest(nonce, &seal));
@@ -395,6 +401,24 @@ fn neither_the_proof_of_held_names_nor_an_account_can_be_left_out() {
     }
 }
 
+#[test]
+fn only_a_site_of_an_earlier_release_can_leave_out_the_rights_and_none_can_forge_them() {
+    let has_rights = |salt, proof_of: Option<&Trie>| {
+        let version = Sealed { salt, ..Sealed::at(5) };
+        let proof = proof_of.map(|it| borsh::to_vec(&septet_ledger::RightsProof::of(it)).unwrap());
+        let image = [version.image(), proof.unwrap_or_default()].concat();
+        let sites = [1, 2, 3, 4].map(|id| serving(id, version, image.clone()));
+        let fetched = fetch(&cluster(sites), Wanted { owners: true, at_once: false }, |_| {});
+        fetched.ok().map(|it| it.keys.is_some())
+    };
+    let (books, other) =
+        (Sealed::at(5).books(), Sealed { pause_ms: 9_999, ..Sealed::at(5) }.books());
+    let proofs = [Some(&books), Some(&other), None];
+    assert_eq!(proofs.map(|it| has_rights(None, it)), [Some(true), None, Some(false)]);
+    let salt = Some(septet_zone::Salt([7; 32]));
+    assert_eq!(proofs.map(|it| has_rights(salt, it)), [Some(true), None, None]);
+}
+
 /// Bug 634. The site's first replica is replaced while it waits.
 #[test]
 fn an_export_waits_for_a_tick_of_the_serial_that_is_far_off() {
@@ -409,14 +433,18 @@ fn an_export_waits_for_a_tick_of_the_serial_that_is_far_off() {
     assert_eq!(exported([site, DEAD, DEAD, DEAD]).unwrap(), 5);
 }
 
+/// It shares nothing with another, so packing does not make it shorter.
+fn long_host(number: u64) -> String {
+    format!("{0}.{0}.{0}.h{number}.net.", "x".repeat(60))
+}
+
 /// Each reply is of a new version, in which some of all parts have changed, and ends after 400 kB.
 #[test]
 fn an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing() {
     let zone_at = |height: u64| {
-        let host = format!("{0}.{0}.{0}.net.", "x".repeat(60));
         let ttl = |n: u64| 60 + (0..=height).filter(|at| n % 50 == at % 50).count();
-        let names = (0..2_000).map(|n| format!("d{n}.quill. {} NS a.{host}\n", ttl(n)));
-        let names = names.flat_map(|line| ["a.", "b.", "c."].map(|ns| line.replace("a.", ns)));
+        let line = |n| format!("d{}.quill. {} NS {}\n", n / 3, ttl(n / 3), long_host(n));
+        let names = (0..6_000).map(line);
         let apex = "quill. 60 SOA ns.net. me.net. 1 2 3 4 5\nquill. 60 NS ns.net.\n".to_owned();
         signer().sign_zone(&origin(), &String::from_iter([apex].into_iter().chain(names)))
     };
@@ -450,8 +478,7 @@ fn an_export_ends_though_every_download_breaks_off_and_the_zone_keeps_changing()
 
 #[test]
 fn a_liar_that_sends_one_genuine_chunk_again_and_again_does_not_keep_the_export_going() {
-    let host = format!("{0}.{0}.{0}.net.", "x".repeat(60));
-    let names = (0..2_000).map(|n| format!("d{n}.quill. 60 NS {host}\n"));
+    let names = (0..2_000).map(|n| format!("d{n}.quill. 60 NS {}\n", long_host(n)));
     let apex = "quill. 60 SOA ns.net. me.net. 1 2 3 4 5\nquill. 60 NS ns.net.\n".to_owned();
     let zone = signer().sign_zone(&origin(), &String::from_iter([apex].into_iter().chain(names)));
     let mut reply = image((signer().seal(&origin(), &zone, 9), zone));
@@ -537,8 +564,13 @@ fn a_limit_that_was_just_set_is_not_outvoted_by_sites_that_lack_it() {
         let standing = move |_| {
             let (registrar, deletions_per_hour) = ("r1".into(), Some(told.load(Relaxed)));
             let role = Role::Registrar;
-            serde_json::to_vec(&Standing { registrar, role, deletions_per_hour, net_deletions: 0 })
-                .unwrap()
+            serde_json::to_vec(&Standing {
+                registrar,
+                role,
+                deletions_per_hour,
+                ..Standing::default()
+            })
+            .unwrap()
         };
         let status = Status { height: 4 + u64::from(has_lease), ..Status::default() };
         let seal = move |nonce| Sealed::at(4).shown_by(id, nonce);

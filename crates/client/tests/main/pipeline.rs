@@ -137,6 +137,6 @@ async fn an_update_that_waits_for_room_at_the_sites_is_not_sent_after_a_stop() {
     pipeline.stop();
     is_full.store(false, Relaxed);
     let sent = join_all(open).await.iter().filter(|it| it.outcome.is_some()).count();
-    assert!((1..=4).contains(&sent), "{sent} were sent, with four permits");
+    assert!(sent <= 1, "{sent} were sent, with one permit");
     assert!(matches!(second.await.unwrap().outcome, Some(Outcome::Saved { .. })));
 }

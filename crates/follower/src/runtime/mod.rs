@@ -1,10 +1,12 @@
 //! Time, tasks, network and disk, which are the operating system's or the simulator's.
 
 mod clock;
+mod mutex;
 mod pass_through;
 mod watched;
 
 pub use clock::{Clocked, Date, Uptime, now_ms, steady};
+pub use mutex::Mutex;
 pub use pass_through::spawn_boxed;
 pub use watched::{Reader, Watched, Writer};
 

@@ -2,7 +2,7 @@
 //!
 //! Tokio's `watch` wakes its waiters in a random order of its own, which a seed cannot replay.
 
-use commonware_utils::sync::Mutex;
+use super::mutex::Mutex;
 use std::{ops::Deref, pin::pin, sync::Arc};
 use tokio::sync::Notify;
 

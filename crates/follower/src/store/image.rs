@@ -16,7 +16,7 @@ use rayon::{
     iter::Either::{Left, Right},
     prelude::*,
 };
-use septet_ledger::{Charter, Cluster, RecentSoas, Version};
+use septet_ledger::{Charter, Cluster, RecentSoas, Version, handover::MIN_SEGMENTED_BYTES};
 use septet_protocol::{Table, encode};
 use septet_zone::{
     Salt, Seal,
@@ -26,6 +26,8 @@ use std::sync::Arc;
 
 pub const PARTITION: &str = prune::IMAGES;
 const CHUNK_BYTES: usize = 256 << 10;
+/// The entries of a packed record have at most this size as a chunk, and a third of it in the file.
+const PACKED_BYTES: usize = 2 << 20;
 /// The disk gets an image in pieces of this size. One flush of a whole image would hold up the
 /// votes and versions behind it for a third of a second.
 pub const FLUSH_BYTES: usize = 4 << 20;
@@ -47,6 +49,8 @@ enum Record {
     Changes(Prefix, Changes),
     /// That of the zone, if it has one. It comes before all but the segments.
     Salt(Salt),
+    /// In place of a chunk, for a large zone without a seal. The trie keeps its entries in these bytes.
+    Packed(Prefix, Bytes),
 }
 
 /// What the image of a sealed version holds beside its tries.
@@ -101,9 +105,10 @@ async fn fill(
     let listing = listing.filter(|it| !it.names.is_empty()).map(Record::Segments);
     let is_interim = sealed.as_ref().is_some_and(|it| it.is_interim);
     let how = if is_interim { WriteOptions::DONT_CACHE } else { WriteOptions::default() };
+    let is_packed = sealed.is_none() && tries[0].size_bytes() >= MIN_SEGMENTED_BYTES;
     let (seal, soas) = sealed.map(|it| (it.seal, Record::Soas(it.soas))).unzip();
     let head = listing.into_iter().chain(tries[0].salt().map(Record::Salt));
-    let mut records = head.chain(contents(tries, layout)).chain(soas);
+    let mut records = head.chain(contents(tries, layout, is_packed)).chain(soas);
     let mut batch = filled(Batch::default(), &mut records)?;
     while batch.size_bytes() >= FLUSH_BYTES {
         // The site's other replica may be writing an image too.
@@ -132,22 +137,42 @@ fn filled(mut batch: Batch, records: &mut impl Iterator<Item = Record>) -> anyho
 fn contents<'a>(
     [zone, books]: [&'a Trie; 2],
     layout: &'a Layout,
+    is_packed: bool,
 ) -> Box<dyn Iterator<Item = Record> + Send + 'a> {
+    let books = chunks(Table::Books, books, Prefix::ALL);
+    if is_packed {
+        return Box::new(packed(zone).chain(books));
+    }
     let zone = layout.0.iter().flat_map(|part| match part.changes(zone) {
         Some(changes) => Left(std::iter::once(Record::Changes(part.prefix, changes))),
         None => Right(chunks(Table::Zone, zone, part.prefix)),
     });
-    Box::new(zone.chain(chunks(Table::Books, books, Prefix::ALL)))
+    Box::new(zone.chain(books))
 }
 
 fn chunks(table: Table, trie: &Trie, within: Prefix) -> impl Iterator<Item = Record> {
+    cut(trie, within, CHUNK_BYTES).map(move |it| Record::Chunk(table, it, trie.chunk(it).into()))
+}
+
+/// Packs a few parts at a time, on all cores.
+fn packed(zone: &Trie) -> impl Iterator<Item = Record> {
+    let mut prefixes = cut(zone, Prefix::ALL, PACKED_BYTES);
+    let wave = move || {
+        let wave = Vec::from_iter(prefixes.by_ref().take(4 * rayon::current_num_threads()));
+        let records = wave.par_iter().map(|it| Record::Packed(*it, zone.pack(*it).into()));
+        Some(records.collect::<Vec<_>>()).filter(|it| !it.is_empty())
+    };
+    std::iter::from_fn(wave).flatten()
+}
+
+fn cut(trie: &Trie, within: Prefix, max_bytes: usize) -> impl Iterator<Item = Prefix> {
     let mut prefixes = vec![within];
     std::iter::from_fn(move || {
         loop {
             let prefix = prefixes.pop()?;
-            match crate::sync::outline_if_large(trie, prefix, CHUNK_BYTES) {
+            match crate::sync::outline_if_large(trie, prefix, max_bytes) {
                 Some(outline) => prefixes.extend(outline.parts().map(|part| part.0)),
-                None => return Some(Record::Chunk(table, prefix, trie.chunk(prefix).into())),
+                None => return Some(prefix),
             }
         }
     })
@@ -202,6 +227,9 @@ impl<B: Blob> Image<B> {
                 Record::Chunk(table, prefix, chunk) => {
                     let salt = tries[table as usize].salt();
                     Some(Left((table, Subtree::decode(prefix, &chunk, salt).ok()?)))
+                }
+                Record::Packed(prefix, bytes) => {
+                    Some(Left((Table::Zone, Subtree::unpack(prefix, bytes, tries[0].salt())?)))
                 }
                 Record::Soas(soas) => Some(Right(soas)),
                 Record::Changes(prefix, changes) => {

@@ -2,10 +2,10 @@
 
 use super::{
     prune::{self, StoredFile},
-    records::{FROM_DISK, Flaw, Reader, Writer},
+    records::{Batch, FROM_DISK, Flaw, Reader, Writer},
 };
 use bytes::Bytes;
-use commonware_runtime::{Handle, Spawner, Storage};
+use commonware_runtime::{Handle, Spawner, Storage, WriteOptions};
 use futures::FutureExt as _;
 
 /// The segments of one folder, of which only the last is written.
@@ -18,6 +18,9 @@ pub struct Journal<E: Storage> {
     /// append, so that no record follows a torn one, and opening a journal writes nothing.
     open: Option<(Writer<E::Blob>, u64)>,
     next_number: u64,
+    /// Large records are compressed. Set it only once a version of the live level is stored, since an
+    /// earlier release would take them for damage.
+    pub compresses: bool,
     /// The task of [`Self::tend`], which gives the next segment if it has made one.
     chore: Option<Chore<E::Blob>>,
 }
@@ -57,7 +60,16 @@ impl<E: Storage> Journal<E> {
         closed: Vec<StoredFile>,
     ) -> Self {
         let next_number = closed.iter().map(|file| file.number.wrapping_add(1)).max().unwrap_or(0);
-        Self { storage, partition, segment_bytes, closed, open: None, next_number, chore: None }
+        Self {
+            storage,
+            partition,
+            segment_bytes,
+            closed,
+            open: None,
+            next_number,
+            compresses: false,
+            chore: None,
+        }
     }
 
     /// The names of the segments that earlier runs left, and that are damaged.
@@ -77,7 +89,10 @@ impl<E: Storage> Journal<E> {
             }
         };
         *height = newest.max(*height);
-        writer.append(records.iter().map(|record| &record.1)).await?;
+        let (mut batch, push) =
+            (Batch::default(), if self.compresses { Batch::push_compressed } else { Batch::push });
+        records.iter().try_for_each(|record| push(&mut batch, &record.1))?;
+        writer.append_batch(batch, WriteOptions::default()).await?;
         if writer.size >= self.segment_bytes && self.chore.is_none() {
             self.close_segment();
         }

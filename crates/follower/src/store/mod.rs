@@ -16,6 +16,7 @@ mod records;
 mod room;
 mod seals;
 mod segments;
+mod sharing;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,7 @@ pub use prune::unlink;
 pub use records::FROM_DISK;
 pub use records::open as open_records;
 pub use records::{Flaw, Reader, Writer};
-pub use room::{NoRoom, Room, image_bytes};
+pub use room::{NoRoom, Room, image_bytes, peak_memory_bytes, state_bytes};
 pub use seals::Seals;
 pub use segments::{SegmentFiles, SegmentFolder, Segments};
 pub use source::{DataFolder, FolderOnDisk, ReadOnlyFile};
@@ -52,11 +53,13 @@ use septet_ledger::{
     handover::{MIN_SEGMENTED_BYTES, segment_file_name},
 };
 use septet_zone::trie::Trie;
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 use tokio::sync::mpsc;
 
 /// Versions that may wait for the disk before the pipeline does.
 pub const MAX_QUEUED_VERSIONS: usize = 1024;
+/// The same during the first signing, whose versions have megabytes.
+pub const MAX_QUEUED_BATCHES: usize = 32;
 const STEPS: &str = "steps";
 /// The folder in which [`probe`] writes.
 pub const PROBE: &str = "probe";
@@ -68,6 +71,8 @@ pub struct StoreLimits {
     pub segment_bytes: u64,
     /// The journal may grow to this, or to a quarter of the state if that is more.
     pub min_journal_bytes: u64,
+    /// In the minute after an image it may grow up to this, if the disk has ample room.
+    pub peak_journal_bytes: u64,
     /// A peer that fetches a stored version gets it in chunks of at most this size.
     pub chunk_bytes: usize,
     /// A zone of this size is kept in segments.
@@ -81,6 +86,7 @@ impl Default for StoreLimits {
         Self {
             segment_bytes: 64 << 20,
             min_journal_bytes: 4 << 20,
+            peak_journal_bytes: 160 << 20,
             chunk_bytes: crate::sync::CHUNK_BYTES,
             min_segmented_bytes: MIN_SEGMENTED_BYTES,
             zone_segment_bytes: 16 << 20,
@@ -119,15 +125,20 @@ pub struct Store<E: Runtime> {
     inherited_bytes: u64,
     /// A file was found damaged, and the next image will make up for it.
     is_damaged: bool,
-    /// The zone has got its salt, and no round has since replaced the segments from before.
+    /// The zone has got its salt or become whole, and no round has since replaced the earlier segments.
     lacks_segments: bool,
     segments: Option<Arc<Segments>>,
     /// Writes segments, or writes an image and removes what that makes needless.
     imaging: Option<(Handle<anyhow::Result<Next>>, Pace)>,
     /// What follows that, if the zone is kept in segments.
     next: Next,
+    /// When it began its last image.
+    imaged_at: Option<SystemTime>,
     /// The uptime at which it next looks whether those are all there.
     next_glance_ms: u64,
+    /// The same for those of a successor, and whether it found any the last time.
+    next_offer_ms: u64,
+    has_adopted: bool,
     /// Only a real process has a warden that reads them.
     pub seals: Option<Seals>,
     /// The same for the archive of changes. It gets the chain of each stored version that closes a volume.
@@ -236,7 +247,10 @@ impl<E: Runtime> Store<E> {
             segments: loader.segments.cloned(),
             imaging: None,
             next: Next::Segments(Occasion::Loaded),
+            imaged_at: None,
             next_glance_ms: 0,
+            next_offer_ms: 0,
+            has_adopted: false,
             seals: None,
             closings: None,
         };
@@ -290,11 +304,21 @@ impl<E: Runtime> Store<E> {
         async move { drop(written.await) }
     }
 
+    /// Frees the disk and the memory of the imported zone, which is all that the folder holds. An empty
+    /// checkpoint takes its place.
+    pub async fn give_up_imported(&mut self) {
+        self.keep_remains(Default::default()).await;
+        self.has_only_remains = true;
+        self.segments.iter().for_each(|it| it.files.expect_free_heap());
+    }
+
     /// Stores a version to which it has no steps. The difference goes into the journal if it fits
     /// there, so that the disk needs no room for another image.
     pub async fn advance_to(&mut self, version: &Arc<Version>) -> anyhow::Result<()> {
         let old =
             self.newest.as_ref().filter(|old| !self.is_damaged && old.height() < version.height());
+        // A fetch during the first signing brings segments, which only an image can list.
+        let old = old.filter(|old| old.seal().claim.whole || !old.state().zone.has_segments());
         match old.and_then(|old| leap::between(old, version, self.max_journal_bytes(version))) {
             Some(leap) => self.journal.append(&[(version.height(), leap)]).await?,
             None => self.replace(version).await?,
@@ -306,7 +330,10 @@ impl<E: Runtime> Store<E> {
     /// Stores `version` as an image, in place of all that is no newer.
     async fn replace(&mut self, version: &Version) -> anyhow::Result<()> {
         if let Some((imaging, pace)) = self.imaging.take() {
-            pace.stop();
+            // An image would have to hold, unpacked, all that the first round has not yet written.
+            if version.seal().claim.whole {
+                pace.stop();
+            }
             let _superseded = imaging.await?;
         }
         if self.has_only_remains && self.check_room(version).is_err() {
@@ -329,6 +356,7 @@ impl<E: Runtime> Store<E> {
     ) -> anyhow::Result<()> {
         loop {
             let glance = self.next_glance(stored.get().as_deref());
+            let is_held_back = stored.get().is_some_and(|it| self.holds_signing_back(&it));
             let imaged = async {
                 match &mut self.imaging {
                     Some((imaging, _)) => imaging.await,
@@ -336,6 +364,12 @@ impl<E: Runtime> Store<E> {
                 }
             };
             let mut batch = Vec::new();
+            let received = async {
+                match is_held_back {
+                    true => std::future::pending().await,
+                    false => queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS).await,
+                }
+            };
             select! {
                 outcome = imaged => {
                     self.imaging = None;
@@ -352,7 +386,7 @@ impl<E: Runtime> Store<E> {
                         self.image_if_due(&newest, &node.problems);
                     }
                 },
-                _ = queue.recv_many(&mut batch, MAX_QUEUED_VERSIONS) => {
+                _ = received => {
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
                     let heights: Vec<_> = batch.iter().map(|next| next.version.height()).collect();
                     let closings = self.closings_in(&batch);
@@ -363,8 +397,8 @@ impl<E: Runtime> Store<E> {
                         let _if_it_has_room = to.try_send(chain);
                     }
                     heights.into_iter().for_each(|h| node.meter.passed(Stage::Storing, h));
-                    let salt_before = stored.get().map(|it| it.state().zone.salt());
-                    self.lacks_segments |= salt_before.is_some_and(|it| it != newest.state().zone.salt());
+                    let form = |it: &Version| (it.state().zone.salt(), it.seal().claim.whole);
+                    self.lacks_segments |= stored.get().is_some_and(|it| form(&it) != form(&newest));
                     stored.set(Some(newest.clone()));
                     self.segments_if_due(node, stored.reader());
                     self.image_if_due(&newest, &node.problems);
@@ -402,6 +436,9 @@ impl<E: Runtime> Store<E> {
             }
         }
         self.journal.append(&steps).await?;
+        // The first signing's journal is the measure of what lies on the heap.
+        let progress = last.as_ref().map(|it| &it.state().progress);
+        self.journal.compresses = progress.is_some_and(|it| it.renewal.whole && !it.level.is_old());
         if self.newest.is_some() {
             self.newest = last;
         }

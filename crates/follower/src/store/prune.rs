@@ -66,7 +66,7 @@ pub async fn superseded_by(
     kept
 }
 
-/// Removes the incarnation's links to the zone's segments, but for the `listed` ones.
+/// Removes the incarnation's links to the zone's segments, but for the `listed` ones and a fetch's.
 ///
 /// Rule: the caller's flushed image lists those, and is the only image in the folder.
 pub async fn unlisted_segments(
@@ -76,7 +76,8 @@ pub async fn unlisted_segments(
     pace: &Pace,
 ) {
     let remove = async {
-        for name in segments.files.list()?.into_iter().filter(|name| !listed.contains(name)) {
+        let (names, arrived) = (segments.files.list()?, segments.arrived_names());
+        for name in names.into_iter().filter(|it| !listed.contains(it) && !arrived.contains(it)) {
             pace.step(clock, async { segments.files.remove(name) }).await?;
         }
         std::io::Result::Ok(())

@@ -3,6 +3,8 @@
 //! A crash can tear the last records, and a disk can damage any. Either way the reader skips what
 //! it cannot check. Nothing is believed for being on disk: seals and digests decide that.
 //!
+//! A record may be compressed with LZ4, and then has the complement of its checksum.
+//!
 //! Files are numbered within their partition. A number only keeps a file apart from the others,
 //! and says nothing about its contents. A file is written by one run only, and never overwritten.
 
@@ -10,7 +12,7 @@ use super::source::{DataFolder, ReadOnlyFile};
 use anyhow::{Context as _, bail};
 use bytes::{Buf, BufMut, Bytes};
 use commonware_runtime::{Blob, BlobVersion, Error, ReadOptions, Storage, WriteOptions};
-use std::io::ErrorKind;
+use std::{io::ErrorKind, ops::Range};
 
 /// The format of all files of records, and of what is in them.
 const FORMAT: BlobVersion = BlobVersion::new(1);
@@ -19,6 +21,10 @@ const HEADER_BYTES: usize = 4 + CHECKSUM_BYTES;
 const READ_BYTES: u64 = 4 << 20;
 /// Another incarnation's file is read no further than a record of this size.
 const MAX_FOREIGN_RECORD_BYTES: u64 = 64 << 20;
+/// The sizes of the records that may be compressed. A smaller one would save no block of the disk.
+const COMPRESSED_BYTES: Range<usize> = 16 << 10..16 << 20;
+/// None shrinks by more than this, so a false file takes its reader little more memory than a true one.
+const MAX_COMPRESSION: usize = 4;
 
 /// Rule: after a failed flush the page cache can show data that will never reach the disk, even to
 /// the next process. What may be the last write to a file is therefore read past the cache.
@@ -61,9 +67,24 @@ impl Batch {
     }
 
     pub fn push(&mut self, record: &[u8]) -> anyhow::Result<()> {
-        self.0.put_u32(record.len().try_into().context("a record is over 4 GB")?);
-        self.0.put_slice(&checksum(record));
-        self.0.put_slice(record);
+        self.push_with(record, checksum(record))
+    }
+
+    /// Compresses the record, if that pays.
+    pub fn push_compressed(&mut self, record: &[u8]) -> anyhow::Result<()> {
+        let short = COMPRESSED_BYTES
+            .contains(&record.len())
+            .then(|| lz4_flex::compress_prepend_size(record));
+        match short.filter(|short| may_compress(record.len(), short)) {
+            Some(short) => self.push_with(&short, checksum(&short).map(|byte| !byte)),
+            None => self.push(record),
+        }
+    }
+
+    fn push_with(&mut self, bytes: &[u8], checksum: [u8; CHECKSUM_BYTES]) -> anyhow::Result<()> {
+        self.0.put_u32(bytes.len().try_into().context("a record is over 4 GB")?);
+        self.0.put_slice(&checksum);
+        self.0.put_slice(bytes);
         Ok(())
     }
 
@@ -300,7 +321,19 @@ fn record_bytes(mut bytes: &[u8]) -> Option<usize> {
 /// The record behind its header, if the checksum matches.
 fn checked(mut record: Bytes) -> Option<Bytes> {
     let header = record.split_to(HEADER_BYTES);
-    (header[4..] == checksum(&record)).then_some(record)
+    let checksum = checksum(&record);
+    if header[4..] == checksum.map(|byte| !byte) {
+        let length = u32::from_le_bytes(*record.first_chunk()?) as usize;
+        may_compress(length, &record).then_some(())?;
+        return lz4_flex::decompress_size_prepended(&record).ok().map(Bytes::from);
+    }
+    (header[4..] == checksum).then_some(record)
+}
+
+/// Whether a record of this `length` may be stored as `short`.
+fn may_compress(length: usize, short: &[u8]) -> bool {
+    COMPRESSED_BYTES.contains(&length)
+        && (short.len()..MAX_COMPRESSION * short.len()).contains(&length)
 }
 
 fn checksum(record: &[u8]) -> [u8; CHECKSUM_BYTES] {

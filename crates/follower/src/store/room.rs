@@ -1,5 +1,6 @@
 //! Keeps an image from filling the disk, which the site's other replica needs for its votes.
 
+use septet_ledger::{State, Status};
 use septet_zone::trie::{Prefix, Trie};
 use std::{path::PathBuf, sync::Arc};
 
@@ -7,6 +8,8 @@ use std::{path::PathBuf, sync::Arc};
 const MARGIN_BYTES: u64 = 4 << 20;
 /// A disk with fewer free inodes counts as full.
 const MARGIN_INODES: u64 = 32;
+/// The segments and their branches, with what differs from them and those that are being replaced.
+const SEGMENTED_PERCENT: u64 = 115;
 
 /// In the chain of an error that only a larger disk can mend.
 #[derive(Debug, thiserror::Error)]
@@ -51,4 +54,19 @@ impl Room {
 /// About the size of an image of `tries`.
 pub fn image_bytes(tries: [&Trie; 2]) -> u64 {
     tries.iter().map(|trie| trie.chunk_bytes(Prefix::ALL) as u64).sum()
+}
+
+/// About what `state` takes on a disk and in a transfer.
+pub fn state_bytes(state: &State) -> u64 {
+    state.zone.stored_bytes() + state.books.size_bytes()
+}
+
+/// About the most memory that a replica needs for `state`. An imported zone counts only once it is
+/// signed or has segments, since until then it lies packed and is far smaller than its size.
+pub fn peak_memory_bytes(State { zone, books, progress, .. }: &State) -> u64 {
+    if !progress.renewal.whole && !zone.has_segments() {
+        return books.size_bytes();
+    }
+    let percent = if zone.has_segments() { SEGMENTED_PERCENT } else { Status::PEAK_MEMORY_PERCENT };
+    (zone.resident_bytes() * percent + books.size_bytes() * Status::PEAK_MEMORY_PERCENT) / 100
 }

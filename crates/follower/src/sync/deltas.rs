@@ -1,13 +1,13 @@
 //! Keeps up with the peers' sealed versions when this replica's own pipeline does not.
 //!
-//! Every site is asked now and then, and at once when the pipeline is stuck. Whichever site's
+//! Every site is asked now and then, and at once when the pipeline is stuck or outrun. Whichever site's
 //! answer gets this replica further is asked again, so a source that stalls costs only its turn.
 //!
 //! Rule: the pipeline gets only steps that have been applied and checked here. A genuine seal can
 //! be put on any changes, and what those cost to apply is the source's choice.
 
 use super::{
-    Reply, Request, Role,
+    Reply, Request, Role, Spool,
     client::{Forked, Source},
     server::WAIT_FOR_STEP,
     snapshot,
@@ -18,8 +18,13 @@ use crate::{
 };
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
-use futures::future::{join, join_all, join3};
-use septet_ledger::{Site, State, Step, Version};
+use futures::{
+    StreamExt as _,
+    future::{join, join_all, join4},
+    stream::FuturesUnordered,
+};
+use septet_ledger::{ProblemKind, Site, State, Step, Version};
+use septet_zone::trie::Trie;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
@@ -30,7 +35,12 @@ const REST_AFTER_LIE: Duration = Duration::from_secs(10);
 /// A step with more changes is not tried, and its version is fetched instead. Each false change can
 /// cost 160 hashes and 2 kB.
 const MAX_CHANGES: usize = 1 << 16;
+const LATE_SURVEY_LIMIT: Duration = Duration::from_secs(1);
+const LATE_SURVEY_GAP: Duration = Duration::from_millis(250);
 const STEPS_LIMIT: Duration = Duration::from_secs(5);
+/// An unfinished fetch is given up when steps have got the replica further, and no source has lacked
+/// any for so long. Its tries keep old memory and old segments.
+const UNFINISHED_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 #[error("a step has too many changes")]
@@ -57,6 +67,7 @@ pub struct Poller {
     /// The state with which the replica began, until it has a sealed one. The lock is held while
     /// steps are checked and taken, so that those of several sources are applied only once.
     unsealed: Mutex<Option<State>>,
+    spool: Option<Arc<dyn Spool>>,
 }
 
 impl Poller {
@@ -75,7 +86,14 @@ impl Poller {
             lacking: Watched::default(),
             fetches: Watched::default(),
             unsealed,
+            spool: None,
         }
+    }
+
+    /// A site that falls behind during the first signing may have to fetch every leaf. That goes into
+    /// `spool`. Later fetches bring only what has changed, and stay on the heap.
+    pub fn spooling(self, spool: Option<Arc<dyn Spool>>) -> Self {
+        Self { spool, ..self }
     }
 
     /// Finds out when the process has caught up, and keeps it so. Never ends.
@@ -88,19 +106,31 @@ impl Poller {
         let following = join_all(self.transfers.node.peers().map(|site| self.follow(ctx, site)));
         let looking =
             join_all(self.transfers.node.peers().map(|site| self.try_other_port(ctx, site)));
-        join3(following, looking, self.close_gaps(ctx)).await;
+        join4(following, looking, self.close_gaps(ctx), self.survey_while_late(ctx)).await;
+    }
+
+    /// The height that f + 1 of the peers which answer within `limit` have sealed.
+    async fn offered(&self, ctx: &impl Runtime, limit: Duration) -> Option<u64> {
+        let offers = snapshot::survey(ctx, &self.transfers, limit).await;
+        let faults = self.transfers.node.cluster.faults();
+        offers.get(faults).map(|(_, summary)| summary.seal.claim.height)
+    }
+
+    async fn survey_while_late(&self, ctx: &impl Runtime) {
+        let (transfers, retry) = (&self.transfers, self.transfers.node.timing.retry);
+        loop {
+            transfers.is_late.until(|is_late| *is_late).await;
+            let offered = self.offered(ctx, LATE_SURVEY_LIMIT.max(2 * retry)).await;
+            transfers.sealed_by_peers.set(offered.unwrap_or(0));
+            ctx.sleep(LATE_SURVEY_GAP).await;
+        }
     }
 
     /// Waits for a height that f + 1 peers have. What fewer have may be a liar's to withhold, and
     /// then it is this replica's vote that the others need in order to seal it again.
     async fn catch_up(&self, ctx: &impl Runtime) {
         let (transfers, limit) = (&self.transfers, 2 * self.transfers.node.timing.exchange);
-        let offered = || async {
-            let offers = snapshot::survey(ctx, transfers, limit).await;
-            offers
-                .get(transfers.node.cluster.faults())
-                .map(|(_, summary)| summary.seal.claim.height)
-        };
+        let offered = || self.offered(ctx, limit);
         let mut goal = offered().await.unwrap_or(0);
         transfers.progress.has_surveyed.set(true);
         while transfers.chain.sealed.height() < goal {
@@ -275,18 +305,52 @@ impl Poller {
             // A replica that does not vote hears of no block, and its vote may wait for a version.
             let expects_more =
                 executed > height || !self.role.votes() || transfers.knows_later_revision();
-            if expects_more && transfers.chain.sealed.height() == height {
+            let is_outrun = transfers.is_late.get() && transfers.sealed_by_peers.get() > executed;
+            if is_outrun || (expects_more && transfers.chain.sealed.height() == height) {
                 break;
             }
+        }
+    }
+
+    /// The tries that a fetch begins with, and the spool for its zone, if any.
+    async fn start_of_fetch(&self, ctx: &impl Runtime) -> ([Trie; 2], Option<Arc<dyn Spool>>) {
+        let chain = &self.transfers.chain;
+        loop {
+            let Some(own) = chain.sealed.get() else {
+                return (Default::default(), self.spool.clone());
+            };
+            let State { zone, books, .. } = own.state().clone();
+            let is_spooled = !own.seal().claim.whole && zone.has_segments();
+            let Some(spool) = self.spool.as_ref().filter(|_| is_spooled) else {
+                return ([zone, books], None);
+            };
+            // The last fetch's segments are then listed in an image.
+            chain.stored.after(own.height() - 1).await;
+            if let Some(zone) = spool.beside_store(&zone) {
+                return ([zone, books], Some(spool.clone()));
+            }
+            drop((own, zone, books));
+            ctx.sleep(self.transfers.node.timing.retry).await;
         }
     }
 
     /// Fetches a whole version when no source's steps help, or when f + 1 lack them. So a liar can
     /// neither cause that much work, nor prevent it by handing out old steps one at a time.
     async fn close_gaps(&self, ctx: &impl Runtime) {
-        let (transfers, mut fetcher, mut unfinished) =
-            (&self.transfers, snapshot::Fetcher::default(), None);
+        let (transfers, mut unfinished) = (&self.transfers, None);
+        let mut fetcher = snapshot::Fetcher::default();
+        let mut fetched_above = 0;
         loop {
+            if unfinished.is_some() {
+                let needless = async {
+                    transfers.chain.sealed.after(fetched_above).await;
+                    ctx.sleep(UNFINISHED_LIMIT).await;
+                };
+                commonware_macros::select! {
+                    _ = self.lacking.until(|sites| !sites.is_empty()) => {},
+                    _ = needless => unfinished = None,
+                }
+            }
             self.lacking.until(|sites| !sites.is_empty()).await;
             let before = transfers.chain.sealed.height();
             // With f + 1 the outcome is known, and at a handover queries wait for the version.
@@ -301,10 +365,19 @@ impl Poller {
                 unfinished = None;
                 continue;
             }
-            let own =
-                || Some(transfers.chain.sealed.get()?.state().clone()).map(|s| [s.zone, s.books]);
-            let mut tries = unfinished.take().or_else(own).unwrap_or_default();
-            match fetcher.newer_than(ctx, transfers, height, &mut tries, |_| async {}).await {
+            // What was begun from nothing would fetch again all that the replica now has.
+            let (mut tries, spool) =
+                match unfinished.take().filter(|_| fetched_above > 0 || height == 0) {
+                    Some(unfinished) => unfinished,
+                    None => self.start_of_fetch(ctx).await,
+                };
+            fetcher.use_spool(spool.clone());
+            let version =
+                fetcher.newer_than(ctx, transfers, height, &mut tries, |_| async {}).await;
+            if let Some(Err(error)) = spool.as_ref().map(|it| it.check()) {
+                transfers.node.problems.raise(ProblemKind::DiskFull, format!("{error:#}"));
+            }
+            match version {
                 Some(version) => {
                     let height = version.height();
                     let _ = self.pipeline.send(Fetched::Whole(version)).await;
@@ -312,10 +385,28 @@ impl Poller {
                     self.lacking.with(BTreeMap::clear);
                     self.fetches.update(|fetches| *fetches += 1);
                 }
-                None => unfinished = Some(tries),
+                None => (unfinished, fetched_above) = (Some((tries, spool)), height),
             }
         }
     }
+}
+
+/// Whether 2f + 1 peers have sealed versions, and no longer the steps from the imported zone. Then
+/// f + 1 correct sites hold all that the imported zone does.
+pub async fn has_missed_the_founding(ctx: &impl Runtime, transfers: &Arc<Transfers>) -> bool {
+    let limit = snapshot::part_limit(transfers);
+    let is_past = |site| async move {
+        let mut source = Source::new(ctx.child("source"), transfers.clone(), site);
+        let steps = Request::Steps { after: 0, wait: false };
+        source.newest(limit).await.is_ok()
+            && matches!(source.ask(steps, limit).await, Ok(Reply::Lacking))
+    };
+    let mut answers = FuturesUnordered::from_iter(transfers.node.peers().map(is_past));
+    let mut needed = 2 * transfers.node.cluster.faults() + 1;
+    while (1..=answers.len()).contains(&needed) {
+        needed -= usize::from(answers.next().await == Some(true));
+    }
+    needed == 0
 }
 
 /// What the seal of an encoded step alleges.

@@ -10,12 +10,14 @@ mod client;
 pub mod deltas;
 mod errands;
 pub mod forks;
+mod frontier;
 mod gateways;
 mod history;
 mod places;
 pub mod seal_watch;
 pub mod server;
 pub mod snapshot;
+mod spool;
 #[cfg(test)]
 mod tests;
 mod transfers;
@@ -28,7 +30,7 @@ pub use client::Source;
 pub use errands::repeat;
 pub use history::History;
 pub use places::{Place, Places};
-
+pub use spool::Spool;
 pub use transfers::Transfers;
 pub use upcalls::{Bystander, Control, Role};
 
@@ -66,7 +68,7 @@ fn part(
     let trie = [&version.state().zone, &version.state().books][table as usize];
     match (outline_if_large(trie, prefix, chunk_bytes), digests) {
         (Some(outline), _) => Reply::Outline(outline),
-        (None, None) => Reply::Chunk(trie.salt(), trie.chunk(prefix).into()),
+        (None, None) => Reply::Chunk(trie.salt(), trie.part(prefix).into()),
         (None, Some(digests)) => {
             let (stale, chunk) = trie.patch(prefix, digests);
             Reply::Patch(trie.salt(), stale, chunk.into())

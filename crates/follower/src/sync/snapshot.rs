@@ -6,6 +6,7 @@
 //! there on any link that is faster than the zone changes, however often its sources are replaced.
 //! A source that lies or fails is dropped, and a slow one's parts are given to others as well.
 //! Each connection has a [`Window`] of requests under way, so that a long link is kept full.
+//! With a [`Spool`], each part of a large zone becomes a segment as soon as it has arrived.
 //!
 //! Rule: one correct peer that holds a newer version is enough, whatever the others do. An attempt
 //! has no time limit while more than f sources serve it, since one of them is correct. With fewer,
@@ -14,7 +15,7 @@
 //! kept from one attempt to the next.
 
 use super::{
-    CHUNK_BYTES, Reply, Request,
+    CHUNK_BYTES, Reply, Request, Spool,
     client::Source,
     window::Window,
     work::{Order, Work},
@@ -25,7 +26,7 @@ use crate::{
 };
 use anyhow::bail;
 use commonware_macros::select;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use septet_ledger::{SealedPauses, Site, Summary, Version};
 use septet_protocol::Table;
 use septet_zone::{
@@ -39,6 +40,8 @@ use std::{
     time::Duration,
 };
 
+/// Once much was fetched twice, a connection waits so long before each further repeat.
+const REPEAT_PAUSE: Duration = Duration::from_millis(500);
 /// One connection carries at most its send buffer in a round trip, about 13 MB/s at 230 ms.
 const CONNECTIONS_PER_SOURCE: usize = 3;
 /// A far source that has [proved fast](Window::is_wide) gets one for each so much of its round trip.
@@ -63,6 +66,8 @@ const PATCHED_BYTES: std::ops::Range<usize> = 16 << 10..4 * CHUNK_BYTES;
 /// A connection sends no further request while so many digests await their replies. They must fit
 /// into the sockets' buffers, or both ends could wait to write.
 const MAX_DIGESTS: usize = 6_000;
+/// The threads that pack, write and check segments. Each does 50 MB a second, less its waits for the disk.
+const SEGMENT_WRITERS: usize = 6;
 /// In place of a site: the turn of the highest version that f + 1 sites have reached.
 const COMMON: Site = 0;
 
@@ -128,12 +133,23 @@ pub struct Fetcher {
     /// How many attempts each site's offers have had. Empty while all goes well.
     turns: BTreeMap<Site, u32>,
     is_impatient: bool,
+    spool: Option<Arc<dyn Spool>>,
 }
 
 impl Fetcher {
     /// One whose first attempt does not wait for the offers of f + 1 sites, of which there may be fewer.
     pub fn impatient() -> Self {
         Self { is_impatient: true, ..Self::default() }
+    }
+
+    /// One that keeps a large zone in `spool`, and not on the heap.
+    pub fn spooling(spool: Option<Arc<dyn Spool>>) -> Self {
+        Self { spool, ..Self::default() }
+    }
+
+    /// Changes that, for a fetch that begins with other tries.
+    pub fn use_spool(&mut self, spool: Option<Arc<dyn Spool>>) {
+        self.spool = spool;
     }
 
     /// Chooses among the `offers` above `height`, which come newest first.
@@ -250,6 +266,13 @@ impl Fetcher {
         }
         tracing::info!(height, sources = offers.len(), "fetching a version");
 
+        if let Some(spool) = self.spool.clone() {
+            let (summary, zone) = (summary.clone(), tries[0].clone());
+            let recall = move |_| async move { spool.recall(&summary, zone) };
+            if let Ok(zone) = ctx.child("recall").dedicated().spawn(recall).await {
+                tries[0] = zone;
+            }
+        }
         let mut work = Work::new(std::mem::take(tries), &summary, faults);
         work.sources.extend(offers.iter().map(|offer| (offer.0.site, 0)));
         let (work, fast) = (Watched::new(work), Watched::default());
@@ -260,6 +283,7 @@ impl Fetcher {
             common_height,
             work,
             fast,
+            spool: self.spool.clone(),
         });
         let started = ctx.current();
         let spawn = |(source, index)| {
@@ -274,6 +298,13 @@ impl Fetcher {
         let twins: Vec<_> = twins.collect();
         let firsts = offers.into_iter().map(|(source, _)| (source, 0));
         let workers: Vec<_> = firsts.chain(twins).map(spawn).collect();
+        let write = |spool: &Arc<dyn Spool>| {
+            let (job, spool, summary) = (job.clone(), spool.clone(), summary.clone());
+            let write = move |ctx| async move { job.write_segments(&ctx, &*spool, &summary).await };
+            ctx.child("spool").dedicated().spawn(write).abort_on_drop().join()
+        };
+        let writers = self.spool.iter().flat_map(|it| [it; SEGMENT_WRITERS]);
+        let writers = Vec::from_iter(writers.map(write));
         let limit = part_limit(transfers) * (2 << earlier_turns.min(MAX_DOUBLINGS));
         let cut_short = async {
             select! {
@@ -290,8 +321,11 @@ impl Fetcher {
         }
         workers.iter().for_each(|worker| worker.abort());
         job.name_the_slow();
+        job.find_finished();
+        job.work.update(|work| work.has_ended = true);
+        join_all(writers).await;
         if job.work.with(|work| work.is_done() && work.sources.len() > faults) {
-            *self = Self::default();
+            *self = Self::spooling(self.spool.take());
         }
         let bytes;
         (*tries, bytes) = job.work.with(|work| (work.tries.clone(), work.fetched_bytes));
@@ -321,9 +355,43 @@ struct Job {
     work: Watched<Work>,
     /// The sources that have filled a wide window.
     fast: Watched<BTreeSet<Site>>,
+    spool: Option<Arc<dyn Spool>>,
 }
 
 impl Job {
+    /// False unless the zone goes into segments.
+    fn find_finished(&self) -> bool {
+        let zone_bytes = self.work.with(|work| work.tries[0].size_bytes());
+        let spool = self.spool.as_ref().filter(|it| zone_bytes >= it.min_zone_bytes());
+        spool.inspect(|it| self.work.update(|work| work.find_finished(it.part_bytes()))).is_some()
+    }
+
+    /// Returns when the attempt has ended, and no finished part is left.
+    async fn write_segments(&self, ctx: &impl Runtime, spool: &dyn Spool, summary: &Summary) {
+        self.transfers.allowance.give_way();
+        loop {
+            self.work.until(|work| work.has_ended || !work.frontier.finished.is_empty()).await;
+            let next = |work: &mut Work| (work.frontier.finished.pop_front(), work.has_ended);
+            let (prefix, path) = match self.work.update(next) {
+                (Some(part), _) => part,
+                (None, false) => continue,
+                (None, true) => return,
+            };
+            let (since, mut waited) = (ctx.current(), Duration::ZERO);
+            while spool.has_failed() || !spool.may_begin(since + waited, waited) {
+                if spool.has_failed() {
+                    return;
+                }
+                ctx.sleep(PROGRESS_INTERVAL).await;
+                waited = ctx.current().duration_since(since).unwrap_or_default();
+            }
+            spool.write(summary, &self.work.with(|work| work.tries[0].clone()), prefix, path);
+            let _freed_unlocked = self.work.with(|work| {
+                work.tries[0].moved().map(|moved| std::mem::replace(&mut work.tries[0], moved))
+            });
+        }
+    }
+
     fn round_trip(&self, site: Site) -> Duration {
         self.transfers.node.timing.delays.round_trip(self.transfers.node.site, site)
     }
@@ -350,13 +418,18 @@ impl Job {
             {
                 return None;
             }
+            if self.spool.as_ref().is_some_and(|it| it.has_failed()) {
+                return None;
+            }
+            // Segments are checkpoints already.
+            let has_segments = self.find_finished();
             let (fraction, tries) = self.work.with(|work| (work.fraction(), work.tries.clone()));
             // Rule: f sites cannot make a replica that has a version say that it is catching up.
             let own_height = self.transfers.chain.sealed.height();
             let is_behind = own_height == 0 || own_height < self.common_height;
             self.transfers.progress.fetched.set(is_behind.then_some(fraction));
             let interval = Duration::from_secs(1 + tries[0].size_bytes() / CHECKPOINT_BYTES_PER_S);
-            if ctx.current() > kept_at + interval {
+            if !has_segments && ctx.current() > kept_at + interval {
                 checkpoint(tries).await;
                 kept_at = ctx.current();
             }
@@ -409,6 +482,7 @@ impl Job {
         let (site, mut window, mut answered) = (source.site, Window::default(), 0);
         // Each order is kept with the trie whose digests were sent for it.
         let (mut orders, mut requests) = (VecDeque::new(), VecDeque::new());
+        let mut has_paused = false;
         loop {
             let digests = |request: &Request| match request {
                 Request::Patch { digests, .. } => digests.len(),
@@ -419,17 +493,31 @@ impl Job {
             let next = |work: &mut Work| {
                 // A connection with nothing to do helps with any part. A busy one helps only with
                 // those that it has overtaken, or every source would send all of the last parts.
-                let overtaken_by = if orders.is_empty() { u64::MAX } else { answered };
+                let must_pause = work.has_repeated_much() && !has_paused;
+                let overtaken_by = match (must_pause, orders.is_empty()) {
+                    (true, _) => 0,
+                    (false, true) => u64::MAX,
+                    (false, false) => answered,
+                };
                 let order = has_room.then(|| work.next_for(site, overtaken_by)).flatten();
                 let order = order.map(|it| (it, work.tries[it.place.0 as usize].clone()));
                 let is_in_use = work.sources.contains_key(&site);
-                (!is_in_use || order.is_some() || !orders.is_empty()).then_some((is_in_use, order))
+                let can_go_on = order.is_some() || !orders.is_empty() || must_pause;
+                (!is_in_use || can_go_on).then_some((is_in_use, order))
             };
             match self.work.wait(next).await {
                 (false, _) => return Ok(()),
                 (true, Some((order, own))) => {
+                    // The rest of that trie must not stay on the heap for as long as a slow source likes.
+                    let own = own.only(order.place.1);
                     requests.push_back(self.request(order, &own));
                     orders.push_back((order, own));
+                    has_paused = false;
+                    continue;
+                }
+                (true, None) if orders.is_empty() => {
+                    ctx.sleep(REPEAT_PAUSE).await;
+                    has_paused = true;
                     continue;
                 }
                 (true, None) => {}
@@ -462,26 +550,26 @@ impl Job {
     /// Checks a part and puts it in place. Returns the length of its chunk, if it has one.
     fn take(&self, site: Site, order: Order, own: &Trie, reply: Reply) -> anyhow::Result<usize> {
         let Order { place: place @ (table, prefix), hash, .. } = order;
-        let put = |subtree: Result<Subtree, _>, chunk: &[u8]| {
-            let subtree = subtree.ok().filter(|subtree| subtree.hash() == hash)?;
+        let put = |subtree: Option<Subtree>, chunk: &[u8]| {
+            let subtree = subtree.filter(|subtree| subtree.hash() == hash)?;
             self.work.update(|work| work.take_chunk(place, site, subtree, chunk.len()));
             Some(chunk.len())
         };
         match reply {
             // Keys that a liar has made to collide take far more memory than their bytes.
-            Reply::Chunk(_, chunk) | Reply::Patch(_, _, chunk)
-                if !Subtree::is_within(CHUNK_BYTES, &chunk) => {}
+            Reply::Patch(_, _, chunk) if !Subtree::is_within(CHUNK_BYTES, &chunk) => {}
             Reply::Chunk(Some(_), _) | Reply::Patch(Some(_), ..) if table != Table::Zone => {}
             Reply::Chunk(salt, chunk) => {
-                if let Some(bytes) = put(Subtree::decode(prefix, &chunk, salt), &chunk) {
+                let part = Subtree::receive((prefix, hash), chunk.clone(), salt, CHUNK_BYTES);
+                if let Some(bytes) = put(part, &chunk) {
                     return Ok(bytes);
                 }
             }
             Reply::Patch(salt, stale, chunk)
                 if PATCHED_BYTES.contains(&own.chunk_bytes(prefix)) =>
             {
-                let own = own.only(prefix).with_salt(salt);
-                if let Some(bytes) = put(own.patched(prefix, &stale, &chunk), &chunk) {
+                let own = own.with_salt(salt);
+                if let Some(bytes) = put(own.patched(prefix, &stale, &chunk).ok(), &chunk) {
                     return Ok(bytes);
                 }
             }

@@ -339,6 +339,29 @@ fn a_follower_fetches_the_version_at_once_when_f_plus_one_sites_lack_its_step() 
     }
 }
 
+/// Its tries would keep old segments, or the imported zone, for as long as the process runs.
+#[test]
+fn a_fetch_that_steps_have_overtaken_lets_go_of_its_tries() {
+    let all = versions();
+    Runner::timed(Duration::from_secs(60)).start(|ctx| async move {
+        let cast = Vec::from_iter((1..=3).map(|site| (site, 1, Play::Stalling)));
+        let transfers = stage(&ctx, &all, &cast).await;
+        let zone = all[0].state().zone.detached();
+        let segment = Arc::new(septet_zone::trie::Segment::written_from(1, Prefix::ALL, &zone, 0));
+        zone.add_segment(segment.clone());
+        let (tries, seal) = ([zone, all[0].state().books.clone()], all[0].seal().clone());
+        let own = Version::verify(&transfers.node.cluster, tries, seal).unwrap();
+        transfers.chain.sealed.set(Some(own.into()));
+        let (pipeline, _fetched) = tokio::sync::mpsc::channel(1);
+        let poller = Poller::new(transfers.clone(), Arc::new(Bystander), pipeline, all[0].state());
+        ctx.child("follow").spawn(|ctx| async move { poller.keep_up(&ctx).await });
+        transfers.chain.fetched.until(Option::is_some).await;
+        transfers.chain.sealed.set(Some(all[2].clone()));
+        ctx.sleep(Duration::from_secs(20)).await;
+        assert_eq!(Arc::strong_count(&segment), 1, "it keeps the old zone");
+    });
+}
+
 /// Plays a site that holds `version`, and notes when it is asked for the steps after that.
 async fn note_polls(ctx: &Context, site: Site, version: &Arc<Version>, polls: &Polls) {
     let card = version.state().affairs.roster.card(site).unwrap();

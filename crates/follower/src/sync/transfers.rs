@@ -43,6 +43,10 @@ pub struct Transfers {
     pub(super) fellows: Mutex<Fellows>,
     /// See [`Self::tell_of_moves`].
     told_cards: Mutex<Vec<SiteCard>>,
+    /// Whether a final block has long been waiting for this replica's own pipeline.
+    pub is_late: Watched<bool>,
+    /// The height that f + 1 peers had sealed when they were last asked, which they are while it is late.
+    pub sealed_by_peers: Watched<u64>,
     /// What they may use.
     pub allowance: Allowance,
 }
@@ -81,6 +85,8 @@ impl Transfers {
             predecessors: Mutex::default(),
             fellows: Mutex::default(),
             told_cards: Mutex::default(),
+            is_late: Watched::default(),
+            sealed_by_peers: Watched::default(),
             allowance,
         }
     }

@@ -1,12 +1,23 @@
 //! Which parts of a version are still wanted, and which source is asked for which.
 
-use super::Table;
+use super::{
+    Table,
+    frontier::{Arriving, Frontier},
+};
 use septet_ledger::{Site, Summary};
 use septet_zone::{
     Salt,
     trie::{EMPTY_HASH, Hash, Outline, Prefix, Subtree, Trie},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+/// Nothing more is asked for while so many parts wait to become segments.
+const MAX_BACKLOG: usize = 32;
+/// In a fetch of less, repeated parts cost too little to matter.
+const SMALL_FETCH_BYTES: u64 = 4 << 20;
 
 pub type Place = (Table, Prefix);
 
@@ -19,6 +30,12 @@ pub struct Work {
     faults: usize,
     pub fetched_bytes: u64,
     orders: u64,
+    /// The orders for a part on which another source was working.
+    repeats: u64,
+    zone_root: Hash,
+    pub frontier: Frontier,
+    /// No further part will be added to the frontier.
+    pub has_ended: bool,
 }
 
 /// A part for one source to send. Orders are numbered as they are given.
@@ -39,12 +56,16 @@ struct Part {
 impl Work {
     pub fn new(tries: [Trie; 2], summary: &Summary, faults: usize) -> Self {
         let mut work = Self {
+            frontier: Frontier::of(&tries[0]),
+            zone_root: summary.roots[0],
+            has_ended: false,
             tries,
             parts: BTreeMap::new(),
             sources: BTreeMap::new(),
             faults,
             fetched_bytes: 0,
             orders: 0,
+            repeats: 0,
         };
         for (table, root) in Table::BOTH.into_iter().zip(summary.roots) {
             work.want((table, Prefix::ALL), root);
@@ -65,17 +86,25 @@ impl Work {
     /// A part for `site`, if it is still in use. Only when none is idle is it given what another
     /// source is working on, and then only what was last ordered before the order `overtaken_by`.
     pub fn next_for(&mut self, site: Site, overtaken_by: u64) -> Option<Order> {
-        self.sources.get(&site)?;
+        self.sources.get(&site).filter(|_| self.frontier.finished.len() < MAX_BACKLOG)?;
         let open = || self.parts.iter().filter(|(_, part)| !part.asked.contains(&site));
         // A part is idle also while its outline awaits agreement.
         let idle = open().find(|(_, part)| part.asked.len() <= part.outlines.len());
-        let oldest = || open().min_by_key(|(_, part)| part.last_order);
+        // Of f + 1 sources that are working on a part, one is honest, so a further copy only costs bytes.
+        let may_repeat = |part: &Part| part.asked.len() <= part.outlines.len() + self.faults;
+        let oldest = || open().filter(|it| may_repeat(it.1)).min_by_key(|it| it.1.last_order);
         let place = *idle.or_else(|| oldest().filter(|it| it.1.last_order < overtaken_by))?.0;
+        self.repeats += u64::from(idle.is_none());
         let part = self.parts.get_mut(&place)?;
         self.orders += 1;
         part.asked.insert(site);
         part.last_order = self.orders;
         Some(Order { number: self.orders, place, hash: part.hash })
+    }
+
+    /// Whether the repeats are over a fifth of the other orders.
+    pub fn has_repeated_much(&self) -> bool {
+        self.fetched_bytes > SMALL_FETCH_BYTES && self.repeats > self.orders / 6
     }
 
     /// True if it was still in use.
@@ -106,7 +135,15 @@ impl Work {
         if trie.salt() != salt {
             *trie = trie.with_salt(salt);
             self.parts.retain(|place, part| place.0 != table || trie.hash_of(place.1) != part.hash);
+            self.frontier = Frontier::of(&self.tries[0]);
         }
+    }
+
+    /// Adds to the frontier's finished parts those that have one of these `sizes`.
+    pub fn find_finished(&mut self, sizes: RangeInclusive<usize>) {
+        let mut frontier = std::mem::take(&mut self.frontier);
+        frontier.advance(self, self.zone_root, sizes);
+        self.frontier = frontier;
     }
 
     pub fn is_done(&self) -> bool {
@@ -139,5 +176,36 @@ impl Work {
                 self.want((place.0, prefix), hash);
             }
         }
+    }
+}
+
+impl Arriving for Work {
+    fn zone(&self) -> &Trie {
+        &self.tries[0]
+    }
+
+    fn wanted_at(&self, prefix: Prefix) -> Option<(Prefix, Hash)> {
+        let place = (Table::Zone, prefix);
+        let beside = [self.parts.range(..place).next_back(), self.parts.range(place..).next()];
+        let mut beside = beside.into_iter().flatten().filter(|(it, _)| it.0 == Table::Zone);
+        beside.find(|(it, _)| it.1.overlaps(&prefix)).map(|(it, part)| (it.1, part.hash))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::testing::Log;
+
+    #[test]
+    fn f_sources_that_stall_leave_each_part_to_one_more() {
+        let summary = Log::serving(1, 5).versions.last().unwrap().0.summary();
+        let mut work = Work::new(Default::default(), &summary, 2);
+        work.sources.extend((1..=6).map(|site| (site, 0)));
+        let orders =
+            |work: &mut Work, site| std::iter::from_fn(|| work.next_for(site, u64::MAX)).count();
+        assert_eq!([1, 2, 3, 4].map(|site| orders(&mut work, site)), [2, 2, 2, 0]);
+        work.drop_source(3);
+        assert_eq!([4, 5].map(|site| orders(&mut work, site)), [2, 0]);
     }
 }

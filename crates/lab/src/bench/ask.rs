@@ -31,6 +31,8 @@ pub struct Options {
     /// Delegations in its zone
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     size: u32,
+    #[command(flatten)]
+    makeup: crate::zone::Makeup,
     /// Queries a second
     #[arg(long, value_name = "PER_S", default_value_t = 120_000)]
     qps: u32,
@@ -67,15 +69,16 @@ pub struct Report {
 
 /// Runs the load to its end.
 pub fn run(options: Options) -> Result<Report> {
-    let Options { port, pid, size, qps, seconds, resolvers, echo, after } = options;
-    super::allow_many_files()?;
+    let Options { port, pid, size, makeup, qps, seconds, resolvers, echo, after } = options;
+    septet_server::make_room_for_files()?;
     let server = Process::find(pid).with_context(|| format!("there is no process {pid}"))?.family();
     let cpu_time = || server.iter().filter_map(|process| process.cpu_time()).sum::<Duration>();
     let regard = if echo { Regard::Echo } else { Regard::Honest };
     let address = (Ipv4Addr::LOCALHOST, port).into();
     let target = Target { address, until_ns: u64::MAX, regard };
     let replica = Replica { site: 1, address, target, kill_at_s: None };
-    let model = Model::shared(Zone::new(size), after..after, SECOND_NS, |_| false);
+    let zone = Zone { makeup, ..Zone::new(size) };
+    let model = Model::shared(zone, after..after, SECOND_NS, |_| false);
     let run = &Run::new(model, vec![replica], seconds);
     let demand = Demand {
         queries_per_replica_s: qps,

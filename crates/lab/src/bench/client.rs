@@ -1,7 +1,7 @@
 //! Clients in processes of their own. Each is this executable again: it reads its orders and the
 //! time of the start from standard input, and writes its news to standard output.
 
-use super::{registrars, resolvers, rivals};
+use super::{proxies, registrars, resolvers, rivals};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_server::uptime;
@@ -41,6 +41,7 @@ impl Clock {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Orders {
     Ask(resolvers::Orders),
+    Delay(proxies::Orders),
     Update(registrars::Orders),
     Vie(rivals::Orders),
 }
@@ -51,6 +52,7 @@ pub fn serve() -> Result<()> {
     septet_server::make_room_for_files()?;
     match orders {
         Orders::Ask(orders) => resolvers::run(orders),
+        Orders::Delay(orders) => proxies::run(orders),
         Orders::Update(orders) => registrars::run(orders),
         Orders::Vie(orders) => rivals::run(orders),
     }

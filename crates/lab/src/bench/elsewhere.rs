@@ -11,7 +11,7 @@ use clap::value_parser;
 use serde::Serialize;
 use std::{
     fs::File,
-    io,
+    io::{self, Write},
     path::PathBuf,
     thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -75,25 +75,55 @@ pub struct ZoneOptions {
     #[command(flatten)]
     makeup: crate::zone::Makeup,
     /// Write the file of their owners too
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "with_owners")]
     owners: Option<PathBuf>,
+    /// Print the owners in place of the zone
+    #[arg(long, group = "with_owners")]
+    only_owners: bool,
+    /// End what is printed with the line that proves to `septet genesis` that it is whole
+    #[arg(long)]
+    counted: bool,
     /// As for `bench`
-    #[arg(long, value_name = "N", default_value_t = 20, requires = "owners", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 20, requires = "with_owners", value_parser = value_parser!(u32).range(1..))]
     registrars: u32,
     /// Add the names that `bench --bulk` moves. They belong to one more registrar
-    #[arg(long, value_name = "NAMES", requires = "owners")]
+    #[arg(long, value_name = "NAMES", requires = "with_owners")]
     bulk: Option<u32>,
 }
 
 /// Prints the zone.
-pub fn write_zone(
-    ZoneOptions { size, makeup, owners, registrars, bulk }: ZoneOptions,
-) -> Result<()> {
-    let zone = Zone { registrars, makeup, ..Zone::new(size) };
-    zone.write(io::stdout().lock())?;
-    let Some(path) = owners else { return Ok(()) };
-    let owners = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
-    zone.write_owners(&owners)?;
+pub fn write_zone(options: ZoneOptions) -> Result<()> {
+    let ZoneOptions { size, makeup, owners, only_owners, counted, registrars, bulk } = options;
+    let (zone, mut out) = (Zone { registrars, makeup, ..Zone::new(size) }, CountedOutput(0));
     let annex = rivals::Options { bulk, ..Default::default() }.names();
-    Ok(zone.write_annex(annex, io::stdout().lock(), owners)?)
+    if only_owners {
+        zone.write_owners(&mut out)?;
+        zone.write_annex(annex.clone(), io::sink(), &mut out)?;
+    } else {
+        zone.write(&mut out)?;
+    }
+    if let Some(path) = owners {
+        let file =
+            File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        zone.write_owners(&file)?;
+        zone.write_annex(annex, &mut out, file)?;
+    }
+    if counted {
+        writeln!(io::stdout(), "; septet: end of {} lines", out.0)?;
+    }
+    Ok(())
+}
+
+/// Standard output, and the number of lines that have gone there.
+struct CountedOutput(usize);
+
+impl Write for CountedOutput {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.iter().filter(|byte| **byte == b'\n').count();
+        io::stdout().write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stdout().flush()
+    }
 }

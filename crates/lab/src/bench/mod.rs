@@ -10,6 +10,7 @@ pub mod client;
 pub mod elsewhere;
 pub mod larkspur;
 mod options;
+mod proxies;
 pub mod recovery;
 mod registrars;
 mod report;
@@ -31,7 +32,6 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use client::{Client, Orders};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use run::{Replica, Run};
 use std::{
     collections::BTreeSet,
@@ -64,7 +64,7 @@ fn measure(
     each_second: impl FnMut(&Cluster, u32),
 ) -> Result<(Report, Run)> {
     options.check()?;
-    allow_many_files()?;
+    septet_server::make_room_for_files()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
 
@@ -92,11 +92,6 @@ fn measure(
         eprint!("{}", cluster.log_tails());
     }
     Ok((report, run))
-}
-
-fn allow_many_files() -> Result<()> {
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    Ok(setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?)
 }
 
 fn start_cluster(options: &Options, restart: bool, runtime: &Runtime) -> Result<Cluster> {
@@ -155,14 +150,18 @@ fn load(
     let delays = options.delays.as_ref().map(|_| cluster.genesis().settings.delays);
     let home = options.home.unwrap_or(CLIENTS_SITE);
     let one_way = |site| delays.map_or(Duration::ZERO, |it| it.one_way(home, site));
-    let (file, processes) = (cluster.file_from_afar(one_way)?, options.registrar_processes);
-    let enough = options.updates.div_ceil(schedule::UPDATES_PER_PROCESS_S).max(1);
-    let updates = registrars::orders(run, cluster, &file, processes.unwrap_or(enough));
+    let mut delaying = Vec::new();
+    let file = cluster.file_by_proxies(one_way, |path, to| {
+        let orders = Orders::Delay(proxies::Orders::new(&path, to));
+        Client::spawn_all([orders].into_iter()).map(|it| delaying.extend(it))
+    })?;
+    let updates = registrars::orders(run, cluster, &file, options.registrar_processes()?);
     let mut updating = Client::spawn_all(updates.into_iter().map(Orders::Update))?;
     let mut asking = Client::spawn_all(options.demand().orders(run).map(Orders::Ask))?;
     let mut vying =
         Client::spawn_all(options.rivals.orders(run, cluster).into_iter().map(Orders::Vie))?;
-    let pids: Vec<_> = updating.iter().chain(&asking).chain(&vying).map(Client::pid).collect();
+    let pids = [&updating, &asking, &vying, &delaying].into_iter().flatten().map(Client::pid);
+    let pids = Vec::from_iter(pids);
     eprintln!("loading it for {} s, from {} processes", options.seconds, pids.len());
     for client in asking.iter().filter(|_| options.favour_queries) {
         favour(client.pid()).context("--favour-queries cannot raise a priority: run it as root")?;

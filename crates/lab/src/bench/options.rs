@@ -1,6 +1,6 @@
 //! The command line of `bench`. Versions are compared by these options: add, but never change.
 
-use super::{elsewhere, resolvers::Demand, rivals};
+use super::{elsewhere, resolvers::Demand, rivals, schedule::UPDATES_PER_PROCESS_S};
 use crate::{
     clock::Clock,
     hostile::{Attack, Plan, Role},
@@ -8,8 +8,12 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use nix::sys::resource::{Resource, getrlimit};
 use septet_ledger::Site;
 use serde::Serialize;
+
+/// What a process of the load has open beside its connections, at most.
+const OTHER_FILES: u32 = 100;
 
 /// What to measure.
 #[derive(clap::Args, Clone, Debug, Serialize)]
@@ -102,7 +106,7 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub asked: Option<u8>,
-    /// Processes for the registrars, up to one each [default: one for 5,000 updates a second]
+    /// Processes for the registrars, up to one each [default: one for 5,000 updates a second, or more if their connections need that]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub registrar_processes: Option<u32>,
@@ -151,7 +155,32 @@ impl Options {
             "--size and all updates need over {} names",
             rivals::FIRST_NAME
         );
-        Ok(())
+        self.registrar_processes().map(drop)
+    }
+
+    /// How many processes send the updates.
+    pub(super) fn registrar_processes(&self) -> Result<u32> {
+        self.registrar_processes_for(getrlimit(Resource::RLIMIT_NOFILE)?.1)
+    }
+
+    fn registrar_processes_for(&self, files: u64) -> Result<u32> {
+        let sockets = u32::try_from(files).unwrap_or(u32::MAX).saturating_sub(OTHER_FILES);
+        let registrars =
+            self.registrars.div_ceil(self.elsewhere.part.map_or(1, |(_, parts)| parts));
+        // A proxy has two sockets for each registrar, and a replica has one.
+        let most = if self.delays.is_some() { sockets / 2 } else { sockets };
+        ensure!(
+            registrars <= most,
+            "a process may open {files} files, which is enough for {most} registrars: raise `ulimit -Hn`"
+        );
+        let fewest = registrars.div_ceil((sockets / u32::from(self.sites)).max(1));
+        let enough = self.updates.div_ceil(UPDATES_PER_PROCESS_S).max(fewest).max(1);
+        let processes = self.registrar_processes.unwrap_or(enough);
+        ensure!(
+            processes >= fewest,
+            "a process may open {files} files, so --registrar-processes must be at least {fewest}"
+        );
+        Ok(processes)
     }
 
     pub(super) fn demand(&self) -> Demand {
@@ -179,5 +208,26 @@ impl Options {
             makeup: self.makeup,
             ..Zone::new(self.size)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::{Args as _, Command, FromArgMatches as _};
+
+    fn processes(line: &str, files: u64) -> Option<u32> {
+        let command = Options::augment_args(Command::new("bench").no_binary_name(true));
+        let options = Options::from_arg_matches(&command.get_matches_from(line.split(' ')));
+        options.unwrap().registrar_processes_for(files).ok()
+    }
+
+    #[test]
+    fn no_process_gets_more_connections_than_it_may_open() {
+        let many = "--registrars 3000 --delays world.csv";
+        let by_limit = [30_000, 20_000, 6_100, 6_000].map(|files| processes(many, files));
+        assert_eq!(by_limit, [Some(1), Some(2), Some(4), None]);
+        assert_eq!(processes(&format!("{many} --updates 15000"), 20_000), Some(3));
+        assert_eq!(processes(&format!("{many} --registrar-processes 1"), 20_000), None);
     }
 }

@@ -130,7 +130,7 @@ pub fn run(Options { slots, site, knot, setting, mut bench }: Options) -> Result
     ensure!(bench.dead == 0 && bench.guard.is_none(), "--dead and --guard are for `bench` alone");
     ensure!(site.is_none_or(|site| (1..=bench.sites).contains(&site)), "there is no such --site");
     bench.check()?;
-    super::allow_many_files()?;
+    septet_server::make_room_for_files()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
 

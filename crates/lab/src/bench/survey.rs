@@ -21,6 +21,7 @@ use std::{
 const WINDOW: usize = 64;
 /// Each spends most of its time on the round trip to the farthest replica.
 const THREADS_FROM_AFAR: usize = 32;
+const LOOKS_FROM_AFAR: usize = 5;
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
 /// An update that one replica has not shown at first sight.
@@ -37,7 +38,34 @@ pub(super) fn unseen(run: &Run, dnskey: &str, replicas: &[usize]) -> Result<Vec<
     let changes = run.model.changes().iter().enumerate();
     let saved = Vec::from_iter(changes.filter(|(_, change)| change.saved_ns().is_some()));
     let is_local = run.replicas.iter().all(|it| it.address.ip().is_loopback());
-    let threads = if is_local { thread::available_parallelism()?.get() } else { THREADS_FROM_AFAR };
+    if is_local {
+        return in_parallel(run, dnskey, replicas, &saved, thread::available_parallelism()?.get());
+    }
+    let mut unseen = in_parallel(run, dnskey, replicas, &saved, THREADS_FROM_AFAR)?;
+    // What is left is asked for one at a time, which would take hours at a far replica that was behind.
+    let is_open = |it: &Unseen| !matches!(it.verdict, Some(Verdict::Wrong(_)));
+    for &replica in replicas {
+        for _ in 0..LOOKS_FROM_AFAR {
+            let open = unseen.extract_if(.., |it| it.replica == replica && is_open(it));
+            let open = Vec::from_iter(open.map(|it| (it.place, &run.model.changes()[it.place])));
+            if open.is_empty() {
+                break;
+            }
+            thread::sleep(PATIENCE);
+            unseen.extend(in_parallel(run, dnskey, &[replica], &open, THREADS_FROM_AFAR)?);
+        }
+    }
+    unseen.sort_by_key(|it| it.place);
+    Ok(unseen)
+}
+
+fn in_parallel(
+    run: &Run,
+    dnskey: &str,
+    replicas: &[usize],
+    saved: &[(usize, &Change)],
+    threads: usize,
+) -> Result<Vec<Unseen>> {
     let share = saved.len().div_ceil(threads).max(WINDOW);
     let parts: Result<Vec<_>> = thread::scope(|scope| {
         let spawn = |part| scope.spawn(move || survey(run, dnskey, replicas, part));
@@ -53,8 +81,8 @@ fn survey(
     saved: &[(usize, &Change)],
 ) -> Result<Vec<Unseen>> {
     let (mut checker, mut unseen) = (Checker::new(&run.model, dnskey)?, Vec::new());
-    let connect = |&at: &usize| Line::to(run.replicas[at].address).map(Some);
-    let mut sockets = replicas.iter().map(connect).collect::<Result<Vec<_>>>()?;
+    let connect = |&at: &usize| Line::to(run.replicas[at].address).ok();
+    let mut sockets = Vec::from_iter(replicas.iter().map(connect));
     for window in saved.chunks(WINDOW) {
         let queries = Vec::from_iter(window.iter().map(|&(place, change)| {
             let (mut query, name) = (Vec::new(), question(change).name(run.model.zone()));

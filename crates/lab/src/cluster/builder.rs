@@ -145,13 +145,15 @@ impl Builder {
         self.start_in(tempfile::Builder::new().prefix("septet-").tempdir()?)
     }
 
-    pub(crate) fn start_in(self, dir: tempfile::TempDir) -> Result<Cluster> {
+    /// The same in `dir`. If that holds a cluster, it is resumed.
+    pub fn start_in(self, dir: tempfile::TempDir) -> Result<Cluster> {
         let ports = Ports::reserve_with(MIRROR_PORTS * self.mirrors)?;
         let mut args = self.args;
         let mut option =
             |name: &str, value: OsString| args.extend([format!("--{name}").into(), value]);
         option("dir", dir.path().into());
-        option("port", self.port.unwrap_or(ports.first()).to_string().into());
+        let port = self.port.unwrap_or(ports.first());
+        option("port", port.to_string().into());
         option("workers", self.workers.to_string().into());
         if let Some(count) = self.registrars {
             option("registrars", count.to_string().into());
@@ -172,7 +174,15 @@ impl Builder {
             fs::write(file(name), text)?;
         }
         let (program, patience, verbose) = (executable(self.program)?, self.patience, self.verbose);
-        Cluster::launch(super::Launch { program, args, patience, verbose, ports, dir })
+        Cluster::launch(super::Launch {
+            program,
+            args,
+            patience,
+            verbose,
+            port,
+            _ports: ports,
+            dir,
+        })
     }
 }
 

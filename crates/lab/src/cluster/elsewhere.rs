@@ -17,8 +17,15 @@ impl Cluster {
         let files = fs::read_dir(&folder)?.flatten();
         description.registrars = files.filter_map(|file| registrar_of(&file.path())).collect();
         let (program, ports) = (executable("septet")?, Ports::reserve()?);
-        let launch =
-            Launch { program, args: Vec::new(), patience: None, verbose: true, ports, dir };
+        let launch = Launch {
+            program,
+            args: Vec::new(),
+            patience: None,
+            verbose: true,
+            port: ports.first(),
+            _ports: ports,
+            dir,
+        };
         Ok(Self { up: None, launch, description: description.into(), is_elsewhere: true })
     }
 }

@@ -24,14 +24,20 @@ static AS_SITE: AtomicU8 = AtomicU8::new(0);
 impl Cluster {
     /// A cluster file for a client whose connections take `one_way` to reach each site.
     pub fn file_from_afar(&self, one_way: impl Fn(Site) -> Duration) -> Result<PathBuf> {
+        self.file_by_proxies(one_way, delay::carry)
+    }
+
+    /// The same, with proxies that `carry` sees to.
+    pub fn file_by_proxies(
+        &self,
+        one_way: impl Fn(Site) -> Duration,
+        mut carry: impl FnMut(delay::Path, SocketAddr) -> Result<()>,
+    ) -> Result<PathBuf> {
         let mut description = self.description().clone();
         let as_site = AS_SITE.fetch_add(1, Ordering::Relaxed) | 128;
         for replica in description.replicas.iter_mut().filter(|r| !one_way(r.id).is_zero()) {
             let (link, cuts) = ((as_site, replica.id), delay::Cuts::default());
-            delay::carry(
-                delay::Path { link, delay: one_way(replica.id), cuts },
-                replica.dns_address(),
-            )?;
+            carry(delay::Path { link, delay: one_way(replica.id), cuts }, replica.dns_address())?;
             replica.host = delay::detour(as_site, replica.dns_address()).ip();
         }
         let file = self.dir().join(format!("client-{as_site}.json"));

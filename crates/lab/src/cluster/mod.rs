@@ -83,7 +83,9 @@ struct Launch {
     args: Vec<OsString>,
     patience: Option<Duration>,
     verbose: bool,
-    ports: Ports,
+    /// Site i serves DNS on this port + i.
+    port: u16,
+    _ports: Ports,
     dir: TempDir,
 }
 
@@ -177,7 +179,7 @@ impl Cluster {
         if self.is_elsewhere {
             return self.description().replicas[usize::from(site) - 1].dns_address();
         }
-        (Ipv4Addr::LOCALHOST, self.launch.ports.first() + u16::from(site)).into()
+        (Ipv4Addr::LOCALHOST, self.launch.port + u16::from(site)).into()
     }
 
     /// The private key file of a registrar, such as `r1`.

@@ -85,7 +85,7 @@ fn delay_own_block(scene: &Scene, mut letter: Letter) -> Option<Letter> {
     let timing = scene.timing();
     let early = timing.delay * 2 * digest[1].into() / u8::MAX.into();
     let (me, to) = (scene.me().site, letter.to.site);
-    let last_moment = timing.pace + timing.view_timeout(to, me) - timing.delays.one_way(me, to);
+    let last_moment = timing.hops(2, me, to) + timing.slack;
     letter.delay += last_moment.saturating_sub(early);
     let is_sent = match Audience::of(&digest) {
         Audience::Nobody => false,

@@ -44,8 +44,9 @@ impl Behaviour for Replay {
         scene.add_legally(block, old.iter().cloned());
         let ancestors =
             std::iter::successors(scene.block(&block.parent), |b| scene.block(&b.parent));
-        let honest = ancestors.take_while(|block| block.leader != scene.me().site);
+        let earlier = ancestors.flat_map(|block| block.updates.clone());
         let room = MAX_OLD_UPDATES - old.len();
-        old.extend(honest.flat_map(|block| block.updates.clone()).take(room));
+        let new = Vec::from_iter(earlier.filter(|it| !old.contains(it)).take(room));
+        old.extend(new);
     }
 }

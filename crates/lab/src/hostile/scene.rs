@@ -4,7 +4,10 @@ use super::{Plan, StolenKey, letter::encode, lock};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use septet_ledger::{Block, BlockLimits, Capacity, Notice, Site, Statement};
-use septet_protocol::{Peer, wire::Lane};
+use septet_protocol::{
+    Peer,
+    wire::{Gossip, Lane},
+};
 use septet_replica::Inside;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,11 +47,6 @@ impl Scene {
         }
     }
 
-    /// How often [`Self::did`] has been told of `deed`.
-    pub fn times(&self, deed: &'static str) -> u64 {
-        lock(&self.deeds).get(deed).copied().unwrap_or(0)
-    }
-
     pub fn is_hostile(&self, site: Site) -> bool {
         self.gang.contains(&site)
     }
@@ -85,9 +83,11 @@ impl Scene {
         self.members().into_iter().filter(|peer| !self.is_hostile(peer.site)).collect()
     }
 
-    /// Makes `block` accuse every honest leader as gravely as it can.
-    pub fn accuse_victims(&self, block: &mut Block) {
-        block.accusations = self.victims().iter().map(|victim| (victim.site, u8::MAX)).collect();
+    /// One of the leader of the last finalized view, if that is honest.
+    pub fn complaint(&self) -> Option<Gossip> {
+        let ((progress, affairs), view) = (self.head(), self.finalized_view().max(1));
+        let term = (progress.epoch, affairs.terms().start(view));
+        (!self.is_hostile(affairs.schedule.leader(view))).then_some(Gossip::Complaint(term))
     }
 
     /// How few honest sites make a quorum with the gang.

@@ -2,7 +2,8 @@
 //! successors will get them too.
 //!
 //! An odd site stops sharing its port, so that no new socket can have it. An even site goes on
-//! sharing it, and leaves a program behind that sends all datagrams to one socket.
+//! sharing it, and leaves a program behind that sends all datagrams to one socket. Both also hand
+//! all their sockets back to the warden, as if they were clients' connections.
 
 use super::*;
 use nix::{
@@ -26,7 +27,7 @@ pub struct SpoilSockets;
 impl Behaviour for SpoilSockets {
     fn run<'a>(&'a self, scene: &'a Scene) -> BoxFuture<'a, ()> {
         async move {
-            let sockets = inherited();
+            let sockets = inherited("SEPTET_SOCKETS");
             // A candidate bides its time, as its sockets have no port yet.
             let has_port = |socket: &Socket| {
                 socket.local_addr().is_ok_and(|at| at.as_socket().is_some_and(|at| at.port() > 0))
@@ -36,14 +37,17 @@ impl Behaviour for SpoilSockets {
             }
             sockets.iter().for_each(|socket| spoil(socket, scene.me().site.is_multiple_of(2)));
             park(&sockets).expect("a process may send itself sockets");
+            for channel in inherited("SEPTET_HANDBACK") {
+                send(&channel, sockets.iter().chain([&channel])).expect("its warden takes any");
+            }
             scene.did("spoiled its sockets");
         }
         .boxed()
     }
 }
 
-fn inherited() -> Vec<Socket> {
-    let numbers = std::env::var("SEPTET_SOCKETS").unwrap_or_default();
+fn inherited(variable: &str) -> Vec<Socket> {
+    let numbers = std::env::var(variable).unwrap_or_default();
     let copy = |number: &str| {
         let process = pidfd_open(getpid(), PidfdFlags::empty()).ok()?;
         pidfd_getfd(process, number.parse().ok()?, PidfdGetfdFlags::empty()).ok()
@@ -54,11 +58,17 @@ fn inherited() -> Vec<Socket> {
 /// Leaves them in the queue of a socket that holds itself, and so outlives this process.
 fn park(sockets: &[Socket]) -> io::Result<()> {
     let (sender, keeper) = UnixStream::pair()?;
-    let all: Vec<_> = sockets.iter().map(Socket::as_raw_fd).chain([keeper.as_raw_fd()]).collect();
-    let (byte, rights) = ([IoSlice::new(&[0])], [ControlMessage::ScmRights(&all)]);
-    sendmsg::<()>(sender.as_raw_fd(), &byte, &rights, MsgFlags::empty(), None)?;
+    let [sender, keeper] = [sender, keeper].map(Socket::from);
+    send(&sender, sockets.iter().chain([&keeper]))?;
     // Until then the kernel must not find it out of reach.
     std::mem::forget(keeper);
+    Ok(())
+}
+
+fn send<'a>(channel: &Socket, sockets: impl Iterator<Item = &'a Socket>) -> io::Result<()> {
+    let all = Vec::from_iter(sockets.map(Socket::as_raw_fd));
+    let (byte, rights) = ([IoSlice::new(&[0])], [ControlMessage::ScmRights(&all)]);
+    sendmsg::<()>(channel.as_raw_fd(), &byte, &rights, MsgFlags::empty(), None)?;
     Ok(())
 }
 

@@ -30,7 +30,7 @@ pub fn after_a_step(seed: u64) -> Outcome {
 
 async fn tell(world: &World) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
-    super::search::bench(world, &[BENCHED]).await?;
+    super::seats::bench(world, &[BENCHED]).await?;
     world.stop.has_begun.set(true);
     world.stop.is_beyond_f.set(true);
     select! {

@@ -174,7 +174,9 @@ pub fn run(options: Options) -> Result<bool> {
     let is_sweep = seeds.is_some() || aim.is_some();
     if let Some(seed) = seed {
         let plot = match (measure, hostile.is_empty()) {
-            (true, _) => Plot::Measure(trial, Plan(hostile)),
+            (true, _) => {
+                Plot::Measure(Trial { benched: searching.benched, ..trial }, Plan(hostile))
+            }
             (false, true) if roll_key => Plot::Rollover,
             (false, true) if retire_key => Plot::Retirement,
             (false, true) if plain => Plot::Plain,

@@ -1,9 +1,8 @@
 //! Sites whose zone has filled their memory vote for no updates. The log must go on without any.
 
-use super::{Outcome, Plot, Promise, Violation, clients, heavy, tap::Loss, world::World};
+use super::{Outcome, Plot, Promise, Violation, clients, heavy, world::World};
 use septet_ledger::Site;
-use septet_protocol::wire::Lane;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 const FULL: [Site; 2] = [1, 2];
 const LOST: Site = 7;
@@ -11,12 +10,12 @@ const FOR_GOOD: Duration = Duration::from_secs(86_400);
 const SENDING: Duration = Duration::from_millis(250);
 const LONGEST_STOP: Duration = Duration::from_secs(10);
 
-/// Two sites are full, and have lost their turns. Then a third is cut off.
+/// Two sites are full, and neither leads. Then the chair is cut off.
 pub fn beside_a_lost_site(seed: u64) -> Outcome {
     super::play(seed, Plot::Story(|world| Box::pin(tell(world, None, LONGEST_STOP))), None, None)
 }
 
-/// The same, and from that cut on a block with updates takes longer to send than a view may last.
+/// The same, and from that cut on a block with updates takes longer to send than its deadline allows.
 pub fn on_thin_links(seed: u64) -> Outcome {
     super::play(
         seed,
@@ -47,16 +46,6 @@ async fn tell(
     let replica = |site| world.warden(site).replica().expect("it runs").replica.clone();
     FULL.into_iter().for_each(|site| replica(site).limit_state(1));
     let stored = || replica(3).stored().expect("all was well");
-    let are_out = || stored().state().affairs.schedule.out().eq(FULL);
-    // Under this light load, the first of the two would seldom be seen to leave an update out.
-    let lose = |loss: Option<Loss>| {
-        for site in FULL {
-            world.warden(site).processes().for_each(|it| it.tap.lose(loss.clone()));
-        }
-    };
-    lose(Some(Arc::new(|lane, _, _: &[u8]| lane == Lane::Blocks)));
-    world.wait_for("the loss of their turns", are_out).await?;
-    lose(None);
     world.time.sleep(Duration::from_secs(2)).await;
     for (from, to) in world.sites().flat_map(|other| [(LOST, other), (other, LOST)]) {
         world.network.link(from, to, |link| link.cut_until = FOR_GOOD);

@@ -15,7 +15,7 @@ use crate::hostile::{
 use commonware_consensus::simplex::types::Vote;
 use commonware_utils::sync::Mutex;
 use futures::FutureExt as _;
-use septet_ledger::{Block, Delays, Site, update::Request};
+use septet_ledger::{Block, Capacity, Delays, Site, update::Request};
 use septet_protocol::wire::{BlockMessage, Lane};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 
-const HOSTILE: Site = 6;
+const HOSTILE: Site = 7;
 const SENDING: Duration = Duration::from_secs(3);
 
 /// On links so thin that a block with updates takes 3 s, while all else is on time. No site is hostile.
@@ -87,14 +87,16 @@ async fn tell_outlines(world: &World) -> Result<(), Violation> {
             false
         })
     });
-    let (origin, key) = (&world.setup.cluster.origin, stolen_key(INTRUDER));
+    let origin = &world.setup.cluster.origin;
     for number in 0..UPDATES {
+        let key = stolen_key(INTRUDER - number as u16 % 2);
         let update =
             padded_update(origin, &key, number.into(), MAX_PADDING_BYTES, world.time.date());
         for process in world.sites().filter_map(|site| world.warden(site).answering()) {
             process.replica.submit(update.clone()).now_or_never();
         }
-        world.time.sleep(LENGTH / UPDATES).await;
+        // Two at a time, of two registrars, make a block that is large.
+        world.time.sleep(2 * (number % 2) * LENGTH / UPDATES).await;
     }
     if lost.lock().values().filter(|voters| voters.len() == world.sites().count()).count() < 5 {
         let problem = "the voters wait for blocks whose updates they have".into();
@@ -111,6 +113,7 @@ pub fn beside_stalled_signers(seed: u64) -> Outcome {
 async fn tell_stalled_signers(world: &World) -> Result<(), Violation> {
     const LENGTH: Duration = Duration::from_secs(6);
     clients::wait_until_all_is_well(world).await?;
+    super::seats::seat(world, HOSTILE).await?;
     // The cost of each block of the hostile site for which an honest one has voted, by view.
     let accepted = Arc::new(Mutex::new(BTreeMap::new()));
     impair(world, LENGTH, |site| {
@@ -133,7 +136,8 @@ async fn tell_stalled_signers(world: &World) -> Result<(), Violation> {
     world.time.sleep(LENGTH).await;
     let cost_us: u32 = accepted.lock().values().sum();
     // Nor may they refuse a block for which there is room.
-    if !(Block::MAX_COST_US - Block::MAX_SIGNER_COST_US..=Block::MAX_COST_US).contains(&cost_us) {
+    let most_us = Capacity::LEAST.unsealed_us;
+    if !(most_us - Block::MAX_SIGNER_COST_US..=most_us).contains(&cost_us) {
         let problem = format!("voters have accepted {cost_us} µs of one leader's unsealed work");
         return Err(Violation { promise: Promise::Live, problem });
     }

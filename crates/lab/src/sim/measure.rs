@@ -9,7 +9,7 @@ use super::{
     clients,
     faults::{self, take_over},
     machine::{Crash, USUAL_FLUSH},
-    retimed,
+    retimed, retirement,
     script::Script,
     workload::{self, Question},
     world::{TICK, World},
@@ -24,9 +24,11 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use rand::RngExt;
-use septet_ledger::Site;
+use septet_ledger::{Site, operators::Action};
 use serde::{Deserialize, Serialize};
-use std::{num::NonZeroU32, ops::Range, str::FromStr, time::Duration};
+use std::{
+    cell::RefCell, collections::BTreeMap, num::NonZeroU32, ops::Range, str::FromStr, time::Duration,
+};
 
 /// An update that is not saved after this long counts as unsaved.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -35,6 +37,9 @@ const PAUSE: Duration = Duration::from_secs(2);
 const DELEGATIONS: usize = 400;
 /// Enough for each of some hundred uneven registrars to have its share of them.
 const UNEVEN_DELEGATIONS: usize = 10_000;
+/// Among so many, the writers' new names seldom fall beside the one that is denied. In a zone of 400
+/// that happens two times in a minute, give or take two, and hides what the serial costs.
+const DENYING_DELEGATIONS: usize = 4_000;
 const REGISTRARS: u16 = 20;
 
 /// The load and the faults. Each fault lasts to the end, unless its length is given.
@@ -45,8 +50,14 @@ pub struct Trial {
     #[arg(long, value_name = "PER_S", default_value_t = 300)]
     pub updates: u32,
     /// In their place, so many unevenly busy ones, whose updates cost what those of `bench` do
-    #[arg(long, value_name = "N", requires = "measure", value_parser = clap::value_parser!(u16).range(1..=3_000))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=3_000))]
     pub registrars: Option<u16>,
+    /// The size of the zone, in place of the least that the load needs. --window-kib then holds from the start
+    #[arg(long, value_name = "N", requires = "measure", value_parser = clap::value_parser!(u32).range(2..))]
+    pub delegations: Option<u32>,
+    /// Order a rollover just before the load
+    #[arg(long, requires = "measure")]
+    pub rolling: bool,
     /// How long the load lasts
     #[arg(long, value_name = "S", default_value_t = 10)]
     pub seconds: u32,
@@ -68,6 +79,12 @@ pub struct Trial {
     /// Kill a site's processes this many seconds into the load. May be repeated
     #[arg(long, value_name = "ID@S")]
     pub kill: Vec<Strike>,
+    /// As --kill, and put back its data folder as it was when the load began. May be repeated
+    #[arg(long, value_name = "ID@S")]
+    pub old_disk: Vec<Strike>,
+    /// These sites have failed as the chair before the load begins
+    #[arg(skip)]
+    pub benched: Vec<Site>,
     /// Pause a site's machine, for two seconds only. May be repeated
     #[arg(long, value_name = "ID@S")]
     pub pause: Vec<Strike>,
@@ -89,6 +106,9 @@ pub struct Trial {
     /// The open connections carry nothing more from one site to another. May be repeated
     #[arg(long, value_name = "FROM-TO@S")]
     pub stall: Vec<Stall>,
+    /// Nothing gets through from one site to another. May be repeated
+    #[arg(long, value_name = "FROM-TO@S")]
+    pub cut_link: Vec<Stall>,
     /// Lose this share of the packets between sites. TCP sends each again after two round trips
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0, value_parser = percent)]
     pub loss: f64,
@@ -104,6 +124,9 @@ pub struct Trial {
     /// The site beside which the registrars are [default: 2 with --delays, or else beside all]
     #[arg(long, value_name = "ID")]
     pub client_at: Option<Site>,
+    /// This site reads none of the measured updates from their senders. May be repeated
+    #[arg(long, value_name = "ID", requires = "measure")]
+    pub deaf: Vec<Site>,
     /// Count no acknowledgment of a hostile site, which could as well withhold it
     #[arg(skip)]
     pub only_honest_count: bool,
@@ -133,7 +156,7 @@ impl FromStr for Strike {
     }
 }
 
-/// When the connections between two sites stall, in one direction.
+/// When the connections between two sites stall or are cut, in one direction.
 #[derive(Clone, Copy, Debug)]
 pub struct Stall {
     from: Site,
@@ -165,12 +188,16 @@ impl Default for Trial {
             updates,
             seconds,
             registrars: None,
+            delegations: None,
+            rolling: false,
             neighbour: None,
             attempts: 0,
             receipts: false,
             denials: false,
             recover_every,
             kill,
+            old_disk: Vec::new(),
+            benched: Vec::new(),
             pause: Vec::new(),
             cut_off,
             slow_disk,
@@ -178,6 +205,7 @@ impl Default for Trial {
             slow_witnesses: false,
             back_after: None,
             stall,
+            cut_link: Vec::new(),
             loss,
             route_ms: None,
             starve_after: None,
@@ -185,6 +213,7 @@ impl Default for Trial {
             set_delays: false,
             window_kib,
             client_at,
+            deaf: Vec::new(),
             only_honest_count,
         }
     }
@@ -192,7 +221,7 @@ impl Default for Trial {
 
 impl Trial {
     pub(super) fn struck_sites(&self) -> impl Iterator<Item = Site> {
-        let strikes = [&self.kill, &self.pause, &self.cut_off, &self.slow_disk];
+        let strikes = [&self.kill, &self.old_disk, &self.pause, &self.cut_off, &self.slow_disk];
         strikes.into_iter().flatten().map(|strike| strike.site)
     }
 }
@@ -251,6 +280,12 @@ pub struct Figures {
     pub lost_views: u64,
     /// Recoveries that put a new replica in force.
     pub handovers: u64,
+    /// When the zone was first signed and served.
+    #[serde(default)]
+    pub founded_ms: u64,
+    /// How many delegations a new key signed in each second of the load.
+    #[serde(default)]
+    pub rolled_per_s: u64,
 }
 
 /// What has been noted since the load began.
@@ -367,6 +402,9 @@ pub(super) fn script(trial: &Trial) -> Script {
     let (poll, max_thinking) = (Duration::from_millis(50), Duration::from_millis(500));
     let (delegations, bulk_registrars) =
         trial.registrars.map_or((DELEGATIONS, REGISTRARS), |count| (UNEVEN_DELEGATIONS, count));
+    let delegations =
+        if trial.denials { delegations.max(DENYING_DELEGATIONS) } else { delegations };
+    let delegations = trial.delegations.map_or(delegations, |it| it as usize);
     let is_uneven = trial.registrars.is_some();
     let quiet = Script {
         is_uneven,
@@ -379,9 +417,34 @@ pub(super) fn script(trial: &Trial) -> Script {
 
 /// A late update fails the run only at its end, so that the figures show how late it was.
 pub(super) async fn run(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
+    if trial.delegations.is_some() {
+        set_windows(world, trial);
+    }
     prepare(world).await?;
+    if !trial.benched.is_empty() {
+        super::seats::bench(world, &trial.benched).await?;
+        clients::wait_until_all_is_well(world).await?;
+    }
+    if trial.rolling {
+        retirement::order(world, Action::RollKey { algorithm: None }).await?;
+        world.wait_for("the new key", || rolled(world).is_some()).await?;
+    }
+    let (before, began) = (rolled(world), world.time.now());
     time_load(world, trial, plan).await?;
+    let names = before.map_or(0.0, |it| rolled(world).unwrap_or(1.0) - it)
+        * world.script.delegations as f64;
+    world.meter.borrow_mut().figures.rolled_per_s =
+        (names / (world.time.now() - began).as_secs_f64()) as u64;
     world.checkers.borrow_mut().live.deferred_lateness()
+}
+
+fn set_windows(world: &World, trial: &Trial) {
+    let window_bytes = trial.window_kib.map(|kib| kib as usize * 1024);
+    each_link(world, |from, to| world.network.link(from, to, |l| l.window_bytes = window_bytes));
+}
+
+fn rolled(world: &World) -> Option<f64> {
+    retirement::keys(world)?.signed_fraction()
 }
 
 /// Returns when the cluster is ready for the load.
@@ -389,6 +452,7 @@ pub(super) async fn prepare(world: &World) -> Result<(), Violation> {
     world.checkers.borrow_mut().live.defers_lateness = true;
     each_link(world, |from, to| world.network.link(from, to, |link| link.is_exact = true));
     clients::wait_until_all_is_well(world).await?;
+    world.meter.borrow_mut().figures.founded_ms = world.time.now().as_millis() as u64;
     if super::ticks::are_asked_for(world) {
         // The founding's ticks are no part of a steady load, nor is the last one's way to all sites.
         world.wait_for("the founding's last tick", || !super::ticks::are_asked_for(world)).await?;
@@ -400,8 +464,7 @@ pub(super) async fn prepare(world: &World) -> Result<(), Violation> {
 /// It leaves the judgment of late updates to its caller.
 pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Result<(), Violation> {
     each_link(world, |from, to| world.network.link(from, to, |l| l.loss = trial.loss / 100.0));
-    let window_bytes = trial.window_kib.map(|kib| kib as usize * 1024);
-    each_link(world, |from, to| world.network.link(from, to, |l| l.window_bytes = window_bytes));
+    set_windows(world, trial);
     if let Some(delay) = trial.route_ms.map(Duration::from_millis) {
         each_link(world, |from, to| {
             if from != to {
@@ -492,7 +555,8 @@ async fn save(world: &World, trial: &Trial, number: usize) {
         rcode == Rcode::NOERROR && (is_honest || !trial.only_honest_count)
     };
     world.meter.borrow_mut().figures.unsaved += 1;
-    let verdicts: FuturesUnordered<_> = world.sites().map(verdict).collect();
+    let readers = world.sites().filter(|site| !trial.deaf.contains(site));
+    let verdicts: FuturesUnordered<_> = readers.map(verdict).collect();
     let needed = world.setup.cluster.faults() + 1;
     let acknowledgments = verdicts.filter(|counts| std::future::ready(*counts));
     let is_saved = select! {
@@ -532,6 +596,16 @@ async fn strike(world: &World, trial: &Trial) {
     let end = world.time.now() + Duration::from_secs(trial.seconds.into()) + 2 * PATIENCE;
     let end = || trial.back_after.map_or(end, |length| world.time.now() + length);
     let kill = |site| faults::crash(world, site, Crash::Kill, end());
+    let backup = |it: &Strike| (it.site, world.warden(it.site).machine.disk.backup("data"));
+    let backups = RefCell::new(BTreeMap::from_iter(trial.old_disk.iter().map(backup)));
+    let old_disk = |site| {
+        kill(site);
+        world.checkers.borrow_mut().deletions.forget(site);
+        let warden = world.warden(site);
+        warden.incarnation().is_tampered.set(true);
+        warden.incarnation().has_lost_votes.set(true);
+        warden.machine.disk.restore("data", backups.borrow_mut().remove(&site).flatten());
+    };
     let pause = |site| {
         let end = world.time.now() + trial.back_after.unwrap_or(PAUSE);
         world.warden(site).machine.condition.lock().paused_until = end;
@@ -551,7 +625,8 @@ async fn strike(world: &World, trial: &Trial) {
     let longer = |by| USUAL_FLUSH.start + by..USUAL_FLUSH.end + by;
     let slow_flush = trial.flush_ms.map(Duration::from_millis).map_or(SLOW_FLUSH, longer);
     let slow_disk = |site| set_flush(site, slow_flush.clone());
-    let kinds: [(_, _, &dyn Fn(Site)); 4] = [
+    let kinds: [(_, _, &dyn Fn(Site)); 5] = [
+        ("an old disk is put back", &trial.old_disk, &old_disk),
         ("a machine is paused", &trial.pause, &pause),
         ("processes are killed", &trial.kill, &kill),
         ("a site is cut off", &trial.cut_off, &cut_off),
@@ -573,7 +648,13 @@ async fn strike(world: &World, trial: &Trial) {
             world.network.stall(from, to.site);
         })
     });
-    futures::join!(join_all(strikes), join_all(stalls));
+    let cuts = trial.cut_link.iter().map(|&Stall { from, to }| {
+        world.time.sleep(to.after).map(move |()| {
+            tracing::info!(from, to = to.site, "fault: a link is cut");
+            world.network.link(from, to.site, |link| link.cut_until = end());
+        })
+    });
+    futures::join!(join_all(strikes), join_all(stalls), join_all(cuts));
 }
 
 /// The seed decides which of `sites` is first. The first recovery begins after half a period.

@@ -22,7 +22,7 @@ use std::{ops::Range, time::Duration};
 const LENGTH: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(26);
 /// Some outages are this much longer, so that recoveries become overdue.
 const EXTENSION: Duration = Duration::from_secs(55);
-/// As in `docs/promises.md`: a site is correct 5 s after its fault, and an update then has 2 s.
+/// As in `crates/check/README.md`: a site is correct 5 s after its fault, and an update then has 2 s.
 const RESUMING_LIMIT: Duration = Duration::from_secs(7);
 /// About as long as a recovery takes, so that the outage meets each of its steps.
 const MAX_LEAD: Duration = Duration::from_millis(1_500);

@@ -164,7 +164,7 @@ impl Process {
             store_limits: setup.store_limits,
             room: septet_follower::store::Room::unknown(),
         })?);
-        replica.use_segments(super::machine::Links::new(life.clone(), is_cold));
+        replica.use_segments(super::machine::Links::new(life.clone()));
         replica.note_boot(machine.condition.lock().booted_at.as_millis() as u32);
         let confirmation = machine.condition.lock().confirmation;
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
@@ -308,7 +308,7 @@ impl Process {
         // Half of the updates take each of the two ways in.
         let mut verdict = match update.last().is_some_and(|byte| byte % 2 == 0) {
             true => self.replica.submit(update).boxed(),
-            false => self.replica.submit_for_batch(update).map(|(verdict, _)| verdict).boxed(),
+            false => self.replica.submit_for_batch(update).boxed(),
         };
         loop {
             select! {

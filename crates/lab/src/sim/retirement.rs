@@ -84,7 +84,7 @@ async fn roll(world: &World) -> Result<(), Violation> {
     world.checkers.borrow_mut().live.deferred_lateness()
 }
 
-async fn order(world: &World, action: Action) -> Result<(), Violation> {
+pub(super) async fn order(world: &World, action: Action) -> Result<(), Violation> {
     let mut mandate = retimed::approved(world, action);
     if mandate.proposal.action.needs_administrators() {
         let sites = world.sites().take(world.setup.cluster.faults() + 1);
@@ -116,7 +116,7 @@ fn newest(world: &World) -> Option<Arc<Version>> {
     stored.filter(|it| it.seal().claim.whole).max_by_key(|it| it.height())
 }
 
-fn keys(world: &World) -> Option<ZoneKeys> {
+pub(super) fn keys(world: &World) -> Option<ZoneKeys> {
     newest(world)?.state().affairs.zone_keys()
 }
 

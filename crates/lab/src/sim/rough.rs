@@ -55,7 +55,7 @@ const BEHAVIOURS: [Attack; 13] = {
 /// These cost much real time for each simulated second, so they last only for [`FLOOD_TIME`].
 const FLOODS: [Attack; 4] = [Attack::Flood, Attack::Crumbs, Attack::Preload, Attack::Clog];
 const FLOOD_TIME: Duration = Duration::from_millis(400);
-/// The longest one-way delays. Under attack the 2 s hold up to 84 ms: see docs/latency.md.
+/// The longest one-way delays. Under attack the 2 s hold up to about 80 ms: see docs/latency.md.
 const DELAYS_MS: [u64; 4] = [25, 50, 80, 80];
 const LIGHT_LOSS: f64 = 0.01;
 const HEAVY_LOSS: Range<f64> = 0.03..0.3;
@@ -146,14 +146,18 @@ async fn attack(mut blow: Blow<'_>) {
         let mut blow = Blow { world, dice: dice(blow.dice.random(), b'b', 0) };
         let mut attacks = common.clone();
         attacks.extend(BEHAVIOURS.choose(&mut blow.dice).filter(|_| blow.dice.random()));
-        occupy(blow, site, attacks)
+        async move {
+            let latest = world.script.length / 3;
+            world.time.sleep(blow.dice.random_range(Duration::ZERO..latest)).await;
+            occupy(blow, site, attacks).await
+        }
     });
     join_all(Vec::from_iter(attackers)).await;
 }
 
-async fn occupy(mut blow: Blow<'_>, site: Site, attacks: BTreeSet<Attack>) {
+/// An attacker takes `site` if the promises allow that, and may be put out after a while.
+pub(super) async fn occupy(mut blow: Blow<'_>, site: Site, attacks: BTreeSet<Attack>) {
     let (world, length) = (blow.world, blow.world.script.length);
-    world.time.sleep(blow.dice.random_range(Duration::ZERO..length / 3)).await;
     if !blow.may_take(site) {
         return;
     }

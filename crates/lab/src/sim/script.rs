@@ -21,6 +21,7 @@ use std::{num::NonZeroU32, time::Duration};
 pub const SMALL_STORE: StoreLimits = StoreLimits {
     segment_bytes: 8 << 10,
     min_journal_bytes: 24 << 10,
+    peak_journal_bytes: 0,
     chunk_bytes: 2 << 10,
     min_segmented_bytes: u64::MAX,
     zone_segment_bytes: 4 << 10,

@@ -22,7 +22,7 @@ pub async fn strike(world: &World, plan: &Plan, benched: &[Site]) -> Result<(), 
         }
     }
     clients::wait_until_all_is_well(world).await?;
-    super::search::bench(world, benched).await?;
+    super::seats::bench(world, benched).await?;
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
     world.time.sleep(LENGTH).await;
     clients::wait_until_all_is_well(world).await

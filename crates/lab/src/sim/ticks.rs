@@ -134,7 +134,7 @@ async fn tell(world: &World) -> Result<()> {
 
 /// Judges three periods' ticks, ZONEVERSION, and the versions that transfers would get.
 async fn watch(world: &World, period: Duration) -> Result<()> {
-    let (end, mut serial) = (world.time.now() + 3 * period + JITTER, claim(world)?.serial);
+    let (end, mut serial) = (world.time.now() + 3 * (period + JITTER), claim(world)?.serial);
     let (mut ticked_at, mut counts, mut unversioned) = (Vec::new(), BTreeMap::new(), 0);
     while world.time.now() < end {
         world.time.sleep(TICK).await;

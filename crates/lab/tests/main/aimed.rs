@@ -61,6 +61,7 @@ fn the_surveys_have_the_steps_that_matter() {
         (Scenario::Segments, "Delete data/segments/1"),
         (Scenario::SegmentedHandover, "Create data/segments/2"),
         (Scenario::SegmentedHandover, "Delete data/segments/1"),
+        (Scenario::ColdHandover, "Rename data/segments/2"),
         (Scenario::Rotation, "Create data/1/steps"),
         (Scenario::Rotation, "Create data/1/votes-"),
     ] {

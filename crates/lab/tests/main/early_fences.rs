@@ -79,12 +79,11 @@ fn early_fences_hold_up_no_unchanged_name_and_no_query_for_the_soa() {
     assert!(figures["untouched_query_max_ms"] == 0 && figures["soa_wait_ms"][1] == 0, "{figures}");
 }
 
-/// The first hostile leader has its block notarized when two honest sites have given its view up. The
-/// second wastes its own view, and both then hold their leases in silence.
-const UNDECIDED: &str = "gang=1,2 updates=40 seconds=5; drop kind=proposal,block to=3,4 leader=second; \
-    delay 400 kind=notarize leader=second; drop kind=block,notarize leader=first; \
-    drop kind=notarize leader=honest; drop kind=nullify,finalize,finalization,repair,want,nonces,shares; \
-    delay 60 kind=notarization,nullification; hide-grant; hide-release; hide-fence";
+/// The hostile chair has its block notarized when most honest sites have quit. Its deputy wastes its
+/// own view, and both then hold their leases in silence.
+const UNDECIDED: &str = "gang=2,6 updates=40 seconds=3; drop by=first to=7 from=600; \
+    drop kind=nullify,finalize,finalization,nonces,shares from=1100; drop kind=block by=second; \
+    abstain leader=honest; hide-grant; hide-fence from=1200";
 
 #[test]
 fn a_block_that_hostile_leaders_leave_undecided_holds_up_only_its_own_names() {
@@ -111,29 +110,35 @@ const LOSSY: &str = "--measure --denials --updates 40 --kill 1@1 --kill 2@1 --lo
 
 #[test]
 fn lost_packets_beside_two_dead_sites_get_no_query_refused() {
-    figures(LOSSY, None);
+    let figures = figures(LOSSY, None);
+    // Three quarters waited while leases did not allow for lost packets.
+    assert!(figures["untouched_waited_permille"].as_u64() < Some(500), "{figures}");
 }
 
-/// Each query then needs an answer from every other survivor. They refuse some without early fences too.
-#[test]
-#[should_panic(expected = "queries are refused or late")]
-fn known_bug_22_nor_do_they_at_sites_that_ask_their_peers() {
-    figures(&format!("{LOSSY} --clock peers"), None);
-}
-
+/// Each query then needs an answer from every other survivor, with early fences or without.
 /// Which seeds show it changes with every schedule. The first that does ends the test.
 #[test]
 #[should_panic(expected = "queries are refused or late")]
-fn known_bug_22_nor_do_they_with_any_seed_at_sites_that_have_a_timekeeper() {
+fn known_bug_22_nor_do_they_at_sites_that_ask_their_peers() {
+    for seed in 1..=8 {
+        figures_of_seed(seed, &format!("{LOSSY} --clock peers"), None);
+    }
+}
+
+/// At 1% hardly any seed shows it, with early fences or without.
+#[test]
+#[should_panic(expected = "queries are refused or late")]
+fn known_bug_22_nor_do_more_of_them_at_sites_that_have_a_timekeeper() {
     for seed in 1..=20 {
-        figures_of_seed(seed, &format!("{LOSSY} --clock timekeeper"), None);
+        let options = format!("{} --clock timekeeper", LOSSY.replace("--loss 1", "--loss 6"));
+        figures_of_seed(seed, &options, None);
     }
 }
 
 #[test]
 fn lies_about_early_fences_beside_two_blocks_in_a_view_cost_no_lease_and_no_fresh_answer() {
-    for moves in ["fake-early; equivocate to=3,5,6", "hide-early; orphan to=5,6"] {
-        let figures = under_attack("shared", &format!("gang=1,2 updates=20 seconds=4; {moves}"));
+    for moves in ["fake-early; equivocate to=3,5,7", "hide-early; orphan to=5,7"] {
+        let figures = under_attack("shared", &format!("gang=2,6 updates=20 seconds=4; {moves}"));
         assert!(figures["untouched_query_max_ms"] == 0, "{moves}: {figures}");
     }
 }

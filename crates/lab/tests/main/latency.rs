@@ -29,7 +29,7 @@ fn leaders_that_revoke_their_blocks_delay_nothing() {
 
 #[test]
 fn in_a_race_beside_paused_sites_each_attempt_and_each_update_has_its_outcome_in_two_seconds() {
-    let pause = ["2@0.5", "5@2"].map(|strike| strike.parse().unwrap()).into();
+    let pause = ["7@0.5", "5@2"].map(|strike| strike.parse().unwrap()).into();
     let race =
         Trial { attempts: 2_000, registrars: Some(60), receipts: true, pause, ..Trial::default() };
     let outcome =
@@ -39,11 +39,22 @@ fn in_a_race_beside_paused_sites_each_attempt_and_each_update_has_its_outcome_in
     assert!((1..2_000).contains(&figures.attempt_max_ms.max(figures.saved_max_ms)), "{figures:?}");
 }
 
-/// An update is final within five delays and 27 ms, and released three delays and 120 ms later.
+/// An update waits for the next block, takes four hops with up to two flushes each, and waits for one
+/// lease, which its grantor keeps for 3% longer. It is rare that most of those flushes are slow.
 #[test]
 fn holders_that_hide_their_fences_cost_a_lease_and_a_delay() {
-    let figures = measure(apart(100), "6=slow-fence 7=slow-fence", Trial::default());
-    assert!((887..947).contains(&figures.saved_max_ms), "{figures:?}");
+    let (gap_ms, hop_ms, lease_ms) = (8, 100 + 2 * 4, (2 * 100 + 50 + 60) * 103 / 100);
+    let mut slowest_ms = [1, 2, 3, 4, 5].map(|seed| {
+        let trial = Trial { updates: 40, seconds: 6, ..Trial::default() };
+        let sim::Outcome { violation, figures, .. } =
+            sim::measure(seed, apart(100), trial, "6=slow-fence 7=slow-fence".parse().unwrap());
+        assert_eq!((violation, figures.unsaved, figures.marked), (None, 0, 0), "seed {seed}");
+        figures.saved_max_ms
+    });
+    slowest_ms.sort_unstable();
+    let [lowest, .., next_highest, highest] = slowest_ms;
+    assert!(highest <= gap_ms + 4 * hop_ms + lease_ms, "{slowest_ms:?}");
+    assert!(lowest >= 687 && next_highest < 747, "{slowest_ms:?}");
 }
 
 /// Five honest sites are then just a quorum, so each newcomer must grant and release at once.
@@ -55,6 +66,19 @@ fn handovers_beside_two_hostile_sites_mark_no_answer() {
         let figures = measure(apart(one_way_ms), "6=grind,slow-fence 7=silent", trial);
         assert!(figures.handovers > 0 && figures.untouched_query_max_ms == 0, "{figures:?}");
     }
+}
+
+/// A candidate holds leases for over a second before it votes. Without early fences, one in Tokyo held up
+/// every update meanwhile by 80 ms, and one in Sydney by 130.
+#[test]
+fn a_far_candidate_holds_up_no_update_before_its_handover() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let recover_every = Some(Duration::from_secs(2));
+    let trial = Trial { recover_every, updates: 40, seconds: 7, ..Trial::default() };
+    // With this seed, Sydney is first.
+    let sim::Outcome { violation, figures, .. } = sim::measure(5, map, trial, Plan::default());
+    assert_eq!((violation, figures.untouched_query_max_ms), (None, 0));
+    assert!(figures.handovers > 0 && figures.between_handovers_max_ms < 400, "{figures:?}");
 }
 
 /// The shorter limit is for the seconds after an outage. Hostile sites can make a query exceed it.
@@ -82,6 +106,49 @@ fn a_link_that_stalls_beside_two_hostile_sites_is_remade_before_an_answer_is_mar
     }
 }
 
+/// The chair's proposals are lost with the old link, and no quorum is left without that voter.
+#[test]
+fn a_chair_whose_link_stalls_beside_two_dead_sites_keeps_its_seat_and_the_two_seconds() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let (kill, stall) = (strikes(&["1@0", "3@0"]), vec!["2-4@2".parse().unwrap()]);
+    let trial = Trial { kill, stall, updates: 20, seconds: 3, ..Trial::default() };
+    let sim::Outcome { violation, figures, .. } = sim::measure(1, map, trial, Plan::default());
+    assert_eq!((violation, figures.unsaved, figures.lost_views), (None, 0, 0));
+    assert!(figures.saved_max_ms <= 2_000, "{figures:?}");
+}
+
+#[test]
+fn a_chair_whose_link_is_cut_beside_two_dead_sites_keeps_the_two_seconds_and_refuses_nothing() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let (kill, cut_link) = (strikes(&["6@0", "7@0"]), vec!["2-1@1".parse().unwrap()]);
+    let figures = measure(map, "", Trial { kill, cut_link, ..Trial::default() });
+    assert!(figures.saved_max_ms <= 2_000, "{figures:?}");
+}
+
+/// They are heard and cannot propose. A few lost packets stand for a busy machine, and lengthen the deadlines.
+#[test]
+fn a_chair_and_its_deputy_that_return_at_once_with_old_disks_keep_the_two_seconds() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let (old_disk, back_after) = (strikes(&["2@1", "6@1"]), Some(Duration::from_millis(20)));
+    let trial =
+        Trial { old_disk, back_after, loss: 0.3, updates: 30, seconds: 3, ..Trial::default() };
+    for seed in [1, 2] {
+        let sim::Outcome { violation, figures, .. } =
+            sim::measure(seed, map, trial.clone(), Plan::default());
+        assert_eq!((violation, figures.unsaved), (None, 0));
+        assert!(figures.saved_max_ms <= 2_000, "updates are late: {figures:?}");
+    }
+}
+
+/// Large blocks lose packets long before the heartbeats of any one site's links do.
+#[test]
+fn an_honest_chair_keeps_its_seat_as_packet_loss_begins_under_load() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let trial = Trial { updates: 3_000, seconds: 2, loss: 1.0, ..Trial::default() };
+    let sim::Outcome { violation, figures, .. } = sim::measure(2, map, trial, Plan::default());
+    assert_eq!((violation, figures.unsaved, figures.lost_views), (None, 0, 0));
+}
+
 /// 80 kB a second is about what a loss-based TCP carries at that distance and loss.
 fn on_thin_lossy_links() -> Figures {
     let trial = Trial { seconds: 6, loss: 1.0, window_kib: Some(8), ..Trial::default() };
@@ -101,11 +168,9 @@ fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
     assert!(figures.between_handovers_max_ms <= 2_000, "updates are late: {figures:?}");
 }
 
-/// About one seed in three has a late update, and any change of the schedule draws them anew. All else
-/// must hold in each of the first ten. More are played only until one is late.
+/// This was a part of bug 22, which about one seed in three showed.
 #[test]
-#[should_panic(expected = "updates are late")]
-fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
+fn with_one_percent_loss_a_light_load_is_saved_in_time() {
     let slowest_ms = |seed| {
         let trial = Trial { updates: 20, seconds: 20, loss: 1.0, ..Trial::default() };
         let sim::Outcome { violation, figures, .. } =
@@ -119,13 +184,11 @@ fn known_bug_22_with_one_percent_loss_a_light_load_is_saved_in_time() {
     };
     let first_ms = Vec::from_iter((1..=10).map(slowest_ms));
     assert!(first_ms.iter().all(|ms| *ms <= 2_000), "updates are late: {first_ms:?}");
-    assert_eq!((11..=50).map(slowest_ms).find(|ms| *ms > 2_000), None, "updates are late");
 }
 
-/// Every honest vote is then needed, so each lost packet can cost a view.
+/// Every honest vote is then needed, so each lost packet can cost a term. This was a part of bug 22.
 #[test]
-#[should_panic(expected = "updates are late")]
-fn known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites() {
+fn updates_are_on_time_with_one_percent_loss_beside_two_hostile_sites() {
     let slowest_ms = |seed| {
         let trial = Trial { updates: 20, seconds: 8, loss: 1.0, ..Trial::default() };
         let outcome =
@@ -134,6 +197,19 @@ fn known_bug_22_updates_are_late_with_one_percent_loss_beside_two_hostile_sites(
         outcome.figures.saved_max_ms
     };
     assert_eq!((1..=4).map(slowest_ms).find(|ms| *ms > 2_000), None, "updates are late");
+}
+
+/// The same beside the first two chairs. Which seeds show it changes with every schedule, and the first that does ends the test.
+#[test]
+#[should_panic(expected = "updates are late")]
+fn known_bug_22_updates_are_on_time_with_one_percent_loss_beside_two_hostile_chairs() {
+    for seed in 1..=40 {
+        let trial = Trial { updates: 20, seconds: 4, loss: 1.0, ..Trial::default() };
+        let sim::Outcome { violation, figures, .. } =
+            sim::measure(seed, apart(100), trial, "5=withhold 7=withhold".parse().unwrap());
+        assert!(violation.is_none_or(|it| it.promise == sim::Promise::Live));
+        assert!(figures.saved_max_ms <= 2_000, "updates are late: {figures:?}");
+    }
 }
 
 /// Between the two farthest sites, a new link takes longer than a query may wait.
@@ -176,15 +252,13 @@ fn known_bug_71_the_zone_is_served_once_five_sites_with_empty_folders_have_fetch
     assert!(!shows(outcome, "the zone is dark"), "two sound sites are too few");
 }
 
+/// Bug 123. The odd seeds have an old disk, and these three showed it under rotating leaders.
 #[test]
-#[should_panic(expected = "it refuses after 5 s")]
-fn known_bug_123_a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_start() {
+fn a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_start() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
     let event = "a site refuses after it should have returned";
     let is_late = |seed| shows(sim::returns::amid_handovers(seed, map), event);
-    assert!(!is_late(2), "the control");
-    // About every other seed with an old disk shows it.
-    assert!(![3, 7, 11, 1, 5, 9].into_iter().any(is_late), "it refuses after 5 s");
+    assert!(![2, 3, 7, 11].into_iter().any(is_late), "it refuses after 5 s");
 }
 
 #[test]
@@ -238,7 +312,7 @@ fn starved(after_ms: u64, slice_ms: u64) -> impl Fn(Trial) -> Trial {
 fn known_bug_450_the_map_has_room_for_computing_beside_two_dead_sites() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
     let trial =
-        Trial { updates: 20, seconds: 6, kill: strikes(&["3@1", "4@1"]), ..Trial::default() };
+        Trial { updates: 20, seconds: 6, kill: strikes(&["1@1", "2@1"]), ..Trial::default() };
     expect_no_late_update(map, trial, starved(0, 40));
 }
 
@@ -254,7 +328,7 @@ fn known_bug_125_far_sites_return_in_time_without_spare_cores() {
 #[test]
 #[should_panic(expected = "updates are late")]
 fn known_bug_455_paused_sites_return_to_a_race_in_time_without_spare_cores() {
-    let pause = strikes(&["2@0.5", "5@0.5"]);
+    let pause = strikes(&["7@0.5", "5@0.5"]);
     let race =
         Trial { attempts: 300, registrars: Some(60), receipts: true, pause, ..Trial::default() };
     expect_no_late_update(
@@ -321,10 +395,10 @@ fn sites_hold_leases_again_once_a_table_for_their_longer_routes_is_ordered() {
 }
 
 #[test]
-fn under_an_ordered_table_an_update_takes_six_delays() {
+fn under_an_ordered_table_an_update_takes_four_delays() {
     let moved = Trial { route_ms: Some(230), set_delays: true, ..Trial::default() };
     let figures = measure(apart(25), "", moved);
-    assert!(figures.saved_max_ms <= 6 * 230 + 40, "{figures:?}");
+    assert!(figures.saved_max_ms <= 4 * 230 + 40, "{figures:?}");
 }
 
 #[test]
@@ -374,28 +448,28 @@ fn older_soas_end_within_a_second_of_a_long_pause() {
 }
 
 #[test]
-fn on_the_map_the_order_of_leaders_keeps_the_p99_under_720_ms() {
+fn on_the_map_the_best_chair_keeps_the_p99_under_500_ms() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
     let figures = measure(map, "", Trial::default());
-    assert!(figures.saved_p99_ms < 720, "{figures:?}");
+    assert!(figures.saved_p99_ms < 500, "{figures:?}");
 }
 
 #[test]
-fn with_no_fault_an_update_takes_six_delays() {
+fn with_no_fault_an_update_takes_four_delays() {
     let figures = measure(apart(100), "", Trial::default());
-    assert!(figures.saved_max_ms <= 6 * 100 + 40, "{figures:?}");
+    assert!(figures.saved_max_ms <= 4 * 100 + 40, "{figures:?}");
 }
 
-/// They are neighbours in the order of leaders, and neither is ever silent.
+/// They are the chair and its deputy, and neither is ever silent.
 #[test]
 fn on_the_map_two_leaders_with_slow_disks_are_not_waited_for() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    let slow_disk = ["4@2", "5@2"].map(|strike| strike.parse().unwrap()).into();
+    let slow_disk = ["2@2", "6@2"].map(|strike| strike.parse().unwrap()).into();
     let figures = measure(map, "", Trial { slow_disk, ..Trial::default() });
     assert!(figures.saved_max_ms <= 1_900, "{figures:?}");
 }
 
-/// They are neighbours too, and propose just too late. That cost 1.8 s in each lap.
+/// They are the first two chairs, and propose just too late.
 #[test]
 fn on_the_map_two_leaders_whose_flushes_take_100_ms_are_not_waited_for() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
@@ -405,20 +479,26 @@ fn on_the_map_two_leaders_whose_flushes_take_100_ms_are_not_waited_for() {
 }
 
 /// Without the deferred fences, 40% of those referrals waited. A denial shows the serial, and so waits
-/// for each version, but only for the one delay in two that any version is fenced.
+/// for each version, but only for the one delay that it is fenced.
 #[test]
 fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_referral_wait() {
     let trial = Trial { neighbour: 23.try_into().ok(), seconds: 15, ..Trial::default() };
     let outcome = sim::measure(1, apart(25), Trial { updates: 20, ..trial }, Plan::default());
-    let Figures { untouched_waited_permille, denials_waited_permille, saved_max_ms, .. } =
-        outcome.figures;
+    let Figures { untouched_waited_permille, query_max_ms, saved_max_ms, .. } = outcome.figures;
     assert_eq!(outcome.violation, None);
-    assert!(
-        untouched_waited_permille <= 10 && denials_waited_permille <= 500,
-        "{:?}",
-        outcome.figures
-    );
-    assert!((6 * 25 + 40..=7 * 25 + 40).contains(&saved_max_ms), "{:?}", outcome.figures);
+    assert!(untouched_waited_permille <= 10 && query_max_ms <= 25 + 10, "{:?}", outcome.figures);
+    assert!((5 * 25 + 10..=6 * 25 + 40).contains(&saved_max_ms), "{:?}", outcome.figures);
+}
+
+/// With a period the serial holds few denials up, so this shows what the neighbour adds.
+#[test]
+fn nor_does_that_registrar_make_denials_wait() {
+    let trial =
+        Trial { neighbour: 23.try_into().ok(), updates: 20, seconds: 6, ..Trial::default() };
+    let play = || sim::measure(1, apart(25), trial, Plan::default());
+    let outcome = sim::ticks::with_period(septet_ledger::SerialPeriod(3_000), play);
+    assert_eq!(outcome.violation, None);
+    assert!((1..=30).contains(&outcome.figures.denials_waited_permille), "{:?}", outcome.figures);
 }
 
 #[test]
@@ -458,21 +538,38 @@ fn known_bug_54_two_hostile_leaders_break_the_two_seconds_between_continents() {
 
 #[test]
 fn leaders_that_stuff_their_blocks_leave_the_next_one_room_for_all_that_waited() {
-    let trial = Trial { updates: 1_500, seconds: 2, ..Trial::default() };
-    let outcome = sim::measure(1, apart(25), trial, "6=stuff 7=stuff".parse().unwrap());
-    let Figures { unsaved, saved_max_ms, .. } = outcome.figures;
-    assert_eq!((outcome.violation, unsaved), (None, 0));
-    assert!(saved_max_ms <= 400, "{saved_max_ms} ms");
+    let slowest_ms = |(attack, updates, seconds): (&str, _, _)| {
+        let trial = Trial { updates, seconds, ..Trial::default() };
+        let outcome = sim::measure(1, apart(25), trial, attack.parse().unwrap());
+        assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
+        outcome.figures.saved_max_ms
+    };
+    let [stuffed, empty] =
+        [("6=stuff 7=stuff", 1_500, 2), ("6=hasty-censor 7=hasty-censor", 300, 1)].map(slowest_ms);
+    // The chair's deadline and a quit, the deputy's view, and one honest block. A second would take 50 ms more.
+    assert!(stuffed <= (220 + 25) + 75 + (100 + 60), "{stuffed} ms");
+    assert!(stuffed <= empty + 25, "{stuffed} ms, and {empty} behind empty blocks");
 }
 
-/// Replicas pass on only a sample of these updates, and blame a leader only for what they told it.
+/// No replica gossips these updates, and each holds a chair only to what it has passed on to it.
 #[test]
 fn censors_of_updates_that_were_sent_to_all_sites_lose_their_turns() {
     let trial = Trial { receipts: true, updates: 40, seconds: 6, ..Trial::default() };
-    let outcome = sim::measure(1, apart(25), trial, "3=censor 6=censor".parse().unwrap());
+    let outcome = sim::measure(1, apart(25), trial, "5=censor 7=censor".parse().unwrap());
     assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
     let times = |event| outcome.tally.get(event).copied().unwrap_or(0);
     assert_eq!(["a leader has lost its turns", "that leader is honest"].map(times), [2, 0]);
+}
+
+/// The chair learns of them only from its peers, which pass on 1,600 a second at once.
+#[test]
+fn a_chair_that_reads_none_of_its_clients_does_not_cap_the_rate_of_updates() {
+    let load = Trial { updates: 6_000, seconds: 1, registrars: Some(300), ..Trial::default() };
+    let trial = Trial { receipts: true, deaf: vec![7], ..load };
+    let sim::Outcome { violation, figures, .. } =
+        sim::measure(1, apart(25), trial, Plan::default());
+    assert!(figures.saved_max_ms <= 1_000, "updates are late: {figures:?}");
+    assert_eq!((violation, figures.unsaved, figures.lost_views), (None, 0, 0));
 }
 
 #[test]

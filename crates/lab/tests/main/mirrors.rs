@@ -188,6 +188,42 @@ fn is_reported_as_serving(cluster: &Cluster) -> bool {
     mirrors.first().expect("the status has no mirror").silent_ms.is_some_and(|ms| ms < 2_000)
 }
 
+#[test]
+fn a_transfer_from_a_mirror_outlasts_a_recovery_and_the_mirrors_own_period() {
+    let builder = Cluster::builder().zone(&septet_lab::zone::Zone::new(40_000)).sites(4).mirrors(1);
+    let mut cluster = builder.args(["--refresh", "10s"]).start();
+    let (mirror, dir) =
+        (cluster.description().mirrors[0].dns_address(), cluster.dir().join("mirror-1-1"));
+    cluster.terminate();
+    let allow = "[dns.secondaries]\nallow = [{ from = \"127.0.0.1/32\" }]\n";
+    let file = dir.join("mirror.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap() + allow).unwrap();
+    cluster.up_again();
+    first_answer(mirror, "quill.");
+    let pid = || fs::read_to_string(dir.join("mirror.pid")).unwrap();
+    let replaced = pid();
+    wait_until("a period begins", || pid() != replaced);
+
+    let (mut link, sender) = (TcpStream::connect(mirror).unwrap(), pid());
+    link.write_all(b"\0\x17\0\x01\0\0\0\x01\0\0\0\0\0\0\x05quill\0\0\xfc\0\x01").unwrap();
+    let mut soas_in_next = || {
+        let mut length = [0; 2];
+        link.read_exact(&mut length).expect("the transfer is cut off");
+        let mut message = vec![0; u16::from_be_bytes(length).into()];
+        link.read_exact(&mut message).expect("the transfer is cut off");
+        let message = domain::base::Message::from_octets(message).unwrap();
+        message.answer().unwrap().filter(|it| it.as_ref().unwrap().rtype() == Rtype::SOA).count()
+    };
+    let (began, mut soas) = (Instant::now(), soas_in_next());
+    while soas < 2 {
+        soas += soas_in_next();
+        if began.elapsed() < Duration::from_secs(13) {
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+    wait_until("it is replaced afterwards", || pid() != sender);
+}
+
 /// Bug 686.
 #[test]
 fn a_mirror_answers_after_a_recovery_at_which_its_port_was_busy() {

@@ -36,20 +36,31 @@ fn the_worst_plans_keep_to_the_bounds_and_mark_no_answer() {
     }
 }
 
-/// It goes on passing until no plan is late any more.
+fn slowest_ms((options, plan): (String, String)) -> u64 {
+    let (_, output) = sim(&options, ["--plan", &plan]);
+    let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert!(figures["unsaved"] == 0 && figures["marked"] == 0, "{plan}\n{output}");
+    figures["saved_max_ms"].as_u64().unwrap()
+}
+
+/// Which seeds show it changes with every schedule. The first that does ends the test.
 #[test]
 #[should_panic(expected = "updates are late")]
 fn known_bug_54_the_worst_plans_break_the_two_seconds_between_continents() {
-    let slowest_ms = |(options, plan): (String, String)| {
-        let (_, output) = sim(&options, ["--plan", &plan]);
-        let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
-        assert!(figures["unsaved"] == 0 && figures["marked"] == 0, "{plan}\n{output}");
-        let ms = figures["saved_max_ms"].as_u64().unwrap();
-        assert!(ms <= 2_600, "it is beyond the bound for the map: {plan}\n{output}");
-        ms
-    };
+    for seed in 1..=12 {
+        for (options, plan) in plans("beyond") {
+            let ms = slowest_ms((format!("--seed {seed} {options}"), plan));
+            assert!(ms <= 2_500, "it is worse than known: {ms} ms");
+            assert!(ms <= 2_000, "updates are late: {ms} ms");
+        }
+    }
+}
+
+#[test]
+fn the_plans_of_earlier_searches_keep_the_two_seconds_between_continents() {
     let slowest_ms = Vec::from_iter(plans("late").into_iter().map(slowest_ms));
     assert!(slowest_ms.iter().all(|ms| *ms <= 2_000), "updates are late: {slowest_ms:?}");
+    assert!(slowest_ms.iter().all(|ms| *ms > 1_400), "a gang does not lead: {slowest_ms:?}");
 }
 
 #[test]
@@ -66,11 +77,11 @@ fn the_plans_for_planted_bugs_break_the_bounds_only_with_those_bugs() {
     }
 }
 
-/// The gang's two sites lead one after the other.
+/// The gang is the chair and its deputy.
 #[test]
 fn each_move_of_a_hostile_leader_delays_updates_and_keeps_to_the_bounds() {
     let p99_ms = |moves: &str| {
-        let plan = format!("gang=1,2 updates=40 seconds=2{moves}");
+        let plan = format!("gang=6,7 updates=40 seconds=2{moves}");
         let (have_held, output) = sim("--seed 1 --delay-ms 50", ["--plan", &plan]);
         assert!(have_held, "{plan}\n{output}");
         let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
@@ -100,6 +111,20 @@ fn no_successor_comes_into_force_before_all_have_its_grants() {
         let plan = format!("gang=2,5 updates=40 seconds=5 wait={wait_ms}; {moves}");
         assert!(figure_at_handovers("untouched_query_max_ms", options, &plan) < 60, "{plan}");
     }
+}
+
+/// The search found it. With two sites that abstain, one honest site's quit ends a term.
+#[test]
+fn a_registrar_beyond_its_rate_and_two_sites_that_do_not_lead_unseat_no_honest_chair() {
+    let options = "--seed 1 --delays ../../deploy/world.csv --window-kib 2100";
+    let plan = "gang=3,5 updates=20 seconds=8 wait=1969; nullify 255 kind=nullification to=1,3,4,6,7 \
+        leader=own,ally; ticket 1363 by=first to=4,6; drop \
+        kind=notarize,finalization,updates,notice,hello leader=chair from=2732; drop \
+        kind=finalize,finalization,updates,notice,hello by=second to=1,2,4,5,6,7; delay 333 \
+        kind=finalize,nullification,finalization by=second to=1,2,4,6,7 leader=before-gang; drop \
+        kind=nullification by=second to=next; abstain by=first leader=honest; shun 498; drag \
+        573; pad 30 by=first";
+    assert_eq!(figure_at_handovers("lost_views", options, plan), 0);
 }
 
 #[test]

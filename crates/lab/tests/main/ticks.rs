@@ -30,10 +30,10 @@ fn orders_turn_the_period_on_and_off_and_its_rules_hold() {
 #[test]
 fn with_a_period_of_three_seconds_few_denials_wait() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    // On the map a run of 12 s has four ticks or five, by chance, and gives 52 to 73.
+    // On the map a run of 12 s has four ticks or five, by chance.
     let waiting = [(map, 48), (Delays::default(), 12)]
         .map(|(delays, seconds)| waiting_permille(SerialPeriod(3_000), delays, seconds));
-    assert!(waiting[0] < 60 && waiting[1] < 20, "{waiting:?} in a thousand wait");
+    assert!(waiting[0] < 55 && waiting[1] < 20, "{waiting:?} in a thousand wait");
 }
 
 /// A cluster that was founded by an earlier release has none.

@@ -4,7 +4,7 @@ use septet_lab::{
     Rcode, Rtype,
     cluster::{Cluster, wait_until},
 };
-use septet_ledger::{ClockStatus, ClockWay};
+use septet_ledger::{ClockStatus, ClockWay, Phase};
 use std::{
     fs,
     net::{SocketAddr, UdpSocket},
@@ -42,6 +42,12 @@ fn clock(cluster: &Cluster) -> ClockStatus {
     cluster.status()[0].as_ref().and_then(|it| it.clock).unwrap_or_default()
 }
 
+/// A site reports on its clock at once, and refuses queries for some round trips more.
+fn wait_until_started(cluster: &Cluster) {
+    let serves = || cluster.status()[0].as_ref().is_some_and(|it| it.state == Phase::Serving);
+    wait_until("site 1 serves", serves);
+}
+
 /// Saves a name, and gives the shortest of some answers that show it.
 fn time_to_answer(cluster: &Cluster, label: &str) -> Duration {
     let name = format!("{label}.quill.");
@@ -75,6 +81,7 @@ fn a_site_answers_by_a_stock_timekeeper_and_by_its_peers_while_that_is_down() {
 
     wait_until("it reads the timekeeper", || !clock(&cluster).asks_peers());
     assert_eq!(clock(&cluster).way, ClockWay::Timekeeper);
+    wait_until_started(&cluster);
     assert!(time_to_answer(&cluster, "first") < ROUND_TRIP);
     assert!(check().contains("the site rules out a pause by its timekeeper"), "{}", check());
     assert!(status().contains("Site 1 rules out a pause by its timekeeper"), "{}", status());
@@ -97,6 +104,7 @@ fn a_site_answers_by_a_stock_timekeeper_and_by_its_peers_while_that_is_down() {
     fs::write(cluster.site_dir(1).join("missed-pause"), "").unwrap();
     cluster.start(1);
     wait_until("it recalls a missed pause", || clock(&cluster).has_missed_a_pause);
+    wait_until_started(&cluster);
     assert!(time_to_answer(&cluster, "fourth") >= ROUND_TRIP);
 }
 

@@ -73,6 +73,11 @@ impl Recorder {
         self.names = self.entries.iter().map(|it| it.0).collect();
     }
 
+    /// Whether this block has noted the lower-case `name`.
+    pub fn has_noted(&self, name: &[u8]) -> bool {
+        self.names.contains(&name_key(name))
+    }
+
     /// Whether it is certain that the lower-case `name` has had no change after the first `count`, and no
     /// idle deletion by `deleter`.
     pub fn is_untouched_since(

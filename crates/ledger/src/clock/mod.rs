@@ -227,13 +227,6 @@ impl Clock {
         self.has_reckoned_without_stall(block) || self.later_sighting(block).is_some()
     }
 
-    /// The same, without a date that the leader would itself refute, and so says only once.
-    pub fn insists_on_stall(&self, block: &Block) -> bool {
-        let carried_ms = self.carried_ms(block);
-        self.has_reckoned_without_stall(block)
-            || self.testimony_in(block, carried_ms).is_some_and(|it| !it.is_overruled)
-    }
-
     /// Whether the reckoned date lacks such a stall. One that is shorter than a jump which is still in
     /// question does not show in this.
     fn has_reckoned_without_stall(&self, block: &Block) -> bool {

@@ -3,11 +3,12 @@
 //! Rule: execution is a pure function of the blocks. It reads no clock, and never needs a
 //! signature that is still being made, so it runs ahead of signing by as many versions as it likes.
 
+mod planning;
 mod updates;
 
 use crate::{
     Affairs, Block, Cluster, Finalized, Level, Pauses, Period, Progress, Roster, Site, State,
-    UptimeReport, books,
+    UptimeReport, books, census,
     chain::Recorder,
     import,
     index::Index,
@@ -19,7 +20,6 @@ use crate::{
     registry::brake,
     renewal::Turn,
     salt,
-    seating::Seating,
     ticker::Ticker,
     update::{UpdateId, Verified},
 };
@@ -247,7 +247,8 @@ impl Ledger {
     }
 
     /// Executes the next block. `checked` is called with the index of each update, and may spare
-    /// the check of its signature.
+    /// the check of its signature. If it is called in a pool of `rayon`'s, it shares the work with
+    /// that pool's threads.
     ///
     /// # Panics
     ///
@@ -317,13 +318,7 @@ impl Ledger {
             brake::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms]);
         }
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
-        // Also in a block that is put off. A benched site may vote for no other until it has led.
-        if self.progress.clock.reckoning.awaits_uptimes(block.time_ms)
-            && !legacy::blocks::keeps_bench_in_stall(self.progress.level)
-            && let Some(schedule) = self.affairs.schedule.with_all_leading(block.view)
-        {
-            self.affairs.schedule = Arc::new(schedule);
-        }
+        legacy::turns::end_bench_in_stall(self, block);
         // In a log of very slow blocks each looks like a stall, and the steady time keeps up with them.
         let may_wait =
             gap_ms <= MAX_JITTER_MS && block.height < self.written.0.height + MAX_UNDATED_BLOCKS;
@@ -336,18 +331,6 @@ impl Ledger {
             self.affairs.take_notice(&self.cluster, notice, block.height, steady_ms);
         }
         self.affairs.tick(&self.cluster, block.height, steady_ms);
-        let seating =
-            Seating::of(&self.affairs.settings(&self.cluster).delays, self.progress.level);
-        if self.progress.renewal.whole
-            && let Some(schedule) = self.affairs.schedule.after(
-                &self.cluster,
-                block,
-                &self.progress.clock,
-                seating.as_ref(),
-            )
-        {
-            self.affairs.schedule = Arc::new(schedule);
-        }
         if !self.affairs.votes_like(&before) {
             // What the old epoch goes on to finalize after this block is void.
             self.progress.epoch += 1;
@@ -357,10 +340,10 @@ impl Ledger {
                     self.progress.clock.forget_uptime(new.id, self.progress.level);
                 }
             }
-            let Affairs { schedule, roster, .. } = &mut self.affairs;
-            let rosters = [&*before.roster, &**roster];
-            Arc::make_mut(schedule).begin_epoch(block, rosters, seating.as_ref());
         }
+        legacy::turns::advance(self, block, &before);
+        let heard = Vec::from_iter(reports.iter().map(|(site, _)| *site).chain([block.leader]));
+        self.advance_seats(block, &heard);
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period.clone()?);
         let (whole, mut changed) = (self.progress.renewal.whole, false);
@@ -390,8 +373,12 @@ impl Ledger {
             crate::look_alikes::hold_after_block(self, &mut recorder);
             Ticker::take_requests(self, block);
         } else if block.sign_more {
-            self.progress.renewal.sign_first(&mut self.zone, self.progress.clock.signing_ms);
+            let Progress { renewal, clock, level, .. } = &mut self.progress;
+            let delegations = census::delegations(|key| self.books.get(key));
+            let delegations = delegations.filter(|_| !legacy::blocks::has_small_batches(*level));
+            renewal.sign_first(&mut self.zone, delegations.unwrap_or(0), clock.signing_ms);
             changed = true;
+            self.seat_anew_if_founded(block);
         }
         let keys = self.advance_keys((block, &reports), &key, &before, gap_ms);
         let affairs = self.affairs.changes(Some(&self.written.1));
@@ -456,7 +443,10 @@ impl Ledger {
             if may_step && keys.is_step_due(now_ms) {
                 let settings = &self.cluster.genesis.settings;
                 let caches = Caches::of(&self.zone, &self.books, &self.progress, settings);
-                Arc::make_mut(keys).advance(&mut self.zone, caches, now_ms, gap_ms);
+                let has_room = block.sign_more
+                    && !self.progress.renewal.wants_batches()
+                    && !legacy::blocks::has_small_batches(self.progress.level);
+                Arc::make_mut(keys).advance(&mut self.zone, caches, now_ms, gap_ms, has_room);
             }
             if self.progress.clock.has_uptimes(faults)
                 && !legacy::keys::has_no_stopwatch(self.progress.level)

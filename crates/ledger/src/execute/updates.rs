@@ -1,6 +1,9 @@
 //! Runs the updates of one block.
 
-use super::Decided;
+use super::{
+    Decided,
+    planning::{Forecast, Ground, Job, Planned},
+};
 use crate::{
     Account, Outcome, Progress, Role, books,
     chain::{Author, Recorder},
@@ -8,14 +11,17 @@ use crate::{
     legacy,
     outcomes::{Floors, Outcomes},
     quota::{Budget, Pool},
-    update::{Authority, Directory, Plan, Refusal, Request, Verified, limits::REWRITE_BURST_BYTES},
+    update::{Directory, Plan, Refusal, Request, Verified},
 };
 use bytes::Bytes;
 use septet_zone::{
     Draft, Name, Owner,
     trie::{Key, Overlay, PREFETCH_KEYS},
 };
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::atomic::AtomicU64,
+};
 
 /// What the books say of one registrar. It is read once for a block, in which only that registrar's
 /// own updates change any of it.
@@ -23,6 +29,14 @@ struct Sender {
     account: Account,
     floors: Floors,
     role: Role,
+    /// See [`Job::taken_bytes`].
+    taken_bytes: AtomicU64,
+}
+
+impl Sender {
+    fn job<'a>(&'a self, update: &'a Verified) -> Job<'a> {
+        Job { update, owner: self.account.owner, role: self.role, taken_bytes: &self.taken_bytes }
+    }
 }
 
 struct Run<'a> {
@@ -97,11 +111,16 @@ pub(super) fn run(
         senders.entry(*request.account_key()).or_insert_with(|| run.read_sender(request));
     }
     run.check_together(&mut parsed, &senders);
+    let mut forecasts = run.plan_ahead(&parsed, &senders).into_iter();
     for group in parsed.chunks(PREFETCH_KEYS) {
-        run.prefetch(group, origin);
+        let mut forecasts = forecasts.next().unwrap_or_default().into_iter();
+        if forecasts.len() == 0 {
+            run.ground().prefetch(group.iter().map(|it| &it.0));
+        }
         for update in group {
             let sender = senders.get_mut(update.0.account_key()).and_then(Option::as_mut);
-            sender.and_then(|sender| run.update(update, sender));
+            let forecast = forecasts.next().flatten();
+            sender.and_then(|sender| run.update(update, sender, forecast));
         }
     }
     run.budgets.into_values().for_each(|budget| budget.write(run.books));
@@ -116,7 +135,7 @@ impl Run<'_> {
         self.read_budget(account.owner);
         let floors = Floors::of(|key| self.books.get(key), account.owner);
         let role = Role::of(|key| self.books.get(key), account.owner);
-        Some(Sender { account, floors, role })
+        Some(Sender { account, floors, role, taken_bytes: 0.into() })
     }
 
     fn read_budget(&mut self, owner: Owner) {
@@ -129,7 +148,7 @@ impl Run<'_> {
             checked.is_none().then_some(())?;
             let sender = senders[request.account_key()]
                 .as_ref()
-                .filter(|it| self.may_decide(request, it))?;
+                .filter(|it| self.may_decide(request, it) && self.is_new(request))?;
             Some((at, (request.clone(), sender.account.registrar.public_key)))
         };
         let (places, requests): (Vec<_>, Vec<_>) =
@@ -143,29 +162,55 @@ impl Run<'_> {
         });
     }
 
-    /// Whether `request` may get an outcome, if it is genuine.
+    /// Whether `request` may get an outcome, if it is genuine and [new](Self::is_new).
     fn may_decide(&self, request: &Request, Sender { account, floors, .. }: &Sender) -> bool {
         !(request.is_too_long_lived(self.progress.time_ms)
             || self.progress.doubts_validity_of(request)
             || account.postdates(request)
-            || self.outcomes.is_replay(self.books, floors, request)
+            || self.outcomes.bars(floors, request)
             || self.budgets[&account.owner].barred(&self.pool, account).is_some())
     }
 
-    /// Each update reads a leaf that is in no cache. Fetching those of several together overlaps the
-    /// waits for memory.
-    fn prefetch(&self, group: &[Parsed], origin: &Name) {
-        self.zone.prefetch(&Vec::from_iter(group.iter().filter_map(|it| it.0.first_leaf(origin))));
+    fn is_new(&self, request: &Request) -> bool {
+        !self.outcomes.is_remembered(self.books, request)
+    }
+
+    fn ground(&self) -> Ground<'_> {
+        let Self { zone, books, outcomes, recorder, progress, .. } = self;
+        Ground { zone, books, outcomes, recorder, level: progress.level }
+    }
+
+    /// Gives nothing unless the caller has lent a pool of threads.
+    fn plan_ahead(&self, parsed: &[Parsed], senders: &Senders) -> Vec<Vec<Option<Forecast>>> {
+        if !septet_zone::is_in_pool() || self.is_frozen {
+            return Vec::new();
+        }
+        let steady_ms = self.progress.clock.steady_ms;
+        let jobs = parsed.iter().map(|(request, checked)| {
+            let sender = senders[request.account_key()].as_ref()?;
+            let update = checked
+                .as_ref()
+                .filter(|it| *it.public_key() == sender.account.registrar.public_key)?;
+            (!self.budgets[&sender.account.owner].must_wait(steady_ms)).then(|| sender.job(update))
+        });
+        self.ground().plan_ahead(&Vec::from_iter(jobs))
     }
 
     /// Rule: whether an update gets an outcome depends on no other registrar's updates, and on no
     /// forgery. It gets none only if no registrar signed it, if it has or had one, if the date is
     /// in doubt, or if its own registrar is [barred](crate::Barred) or must wait. Others' updates
     /// bear on that only through the pool behind the default quotas.
-    fn update(&mut self, (request, checked): &Parsed, sender: &mut Sender) -> Option<()> {
+    fn update(
+        &mut self,
+        (request, checked): &Parsed,
+        sender: &mut Sender,
+        forecast: Option<Forecast>,
+    ) -> Option<()> {
         let is_untimely = self.progress.doubts_validity_of(request);
         self.results.has_overdue |= is_untimely && !self.last.doubts_validity_of(request);
-        self.may_decide(request, sender).then_some(())?;
+        let planned = forecast.and_then(|it| self.ground().confirm(it));
+        (self.may_decide(request, sender) && (planned.is_some() || self.is_new(request)))
+            .then_some(())?;
         let (key, owner) = (&sender.account.registrar.public_key, sender.account.owner);
         let update = match checked.clone().filter(|checked| checked.public_key() == key) {
             Some(checked) => checked,
@@ -178,7 +223,7 @@ impl Run<'_> {
             self.results.deferred.push(decided);
             return None;
         }
-        let outcome = match self.plan(&update, sender) {
+        let outcome = match self.plan(&sender.job(&update), planned) {
             Ok(plan) => self.carry_out(plan, &sender.account),
             Err(refusal) => Some(Err(refusal)),
         };
@@ -195,19 +240,15 @@ impl Run<'_> {
         Some(())
     }
 
-    fn plan(&mut self, update: &Verified, sender: &Sender) -> Result<Plan, Refusal> {
-        let has_later_edns = update.request().edns_version() != 0;
+    fn plan(&mut self, job: &Job, planned: Option<Planned>) -> Result<Plan, Refusal> {
+        let has_later_edns = job.update.request().edns_version() != 0;
         Refusal::EdnsVersion.unless(
             !has_later_edns || legacy::updates::ignores_edns_version(self.progress.level),
         )?;
         Refusal::Frozen.unless(!self.is_frozen)?;
-        let (owner, role, level) = (sender.account.owner, sender.role, self.progress.level);
-        let authority =
-            Authority { owner, role, level, directory: &self.directory, recorder: self.recorder };
-        let mut left_bytes = REWRITE_BURST_BYTES as i64;
-        let plan = update.plan(authority, (self.zone, self.books), &mut left_bytes);
-        let taken_bytes = REWRITE_BURST_BYTES.saturating_add_signed(-left_bytes);
-        budget(&mut self.budgets, owner)
+        let Planned { plan, taken_bytes, .. } =
+            planned.unwrap_or_else(|| self.ground().plan(job, &self.directory));
+        budget(&mut self.budgets, job.owner)
             .pay_for_rewriting(self.progress.clock.steady_ms, taken_bytes);
         plan
     }
@@ -224,10 +265,11 @@ impl Run<'_> {
             }
         }
         let Self { zone, books, recorder, progress, pool, budgets, .. } = self;
-        if plan.net_deletions != 0 && !legacy::updates::has_no_brake(progress.level) {
-            let tally = budget(budgets, sender).deletions();
-            if !tally.admit(books, sender, progress.clock.steady_ms, plan.net_deletions) {
-                return Some(Err(Refusal::Braked));
+        if !legacy::updates::has_no_brake(progress.level) {
+            let (budget, steady_ms) = (budget(budgets, sender), progress.clock.steady_ms);
+            if let Err(why) = budget.admit(books, steady_ms, plan.net_deletions, plan.redirections)
+            {
+                return Some(Err(why));
             }
         }
         for &(owner, bytes) in &plan.growth_bytes {

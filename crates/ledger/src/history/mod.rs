@@ -31,7 +31,7 @@ pub(crate) fn note_earlier_life(books: &mut Overlay) {
 pub struct Registrars(BTreeMap<Owner, String>);
 
 impl Registrars {
-    fn of(books: &Trie) -> Self {
+    pub(crate) fn of(books: &Trie) -> Self {
         let accounts = books::accounts(books.iter_from(&books::REGISTRARS));
         Self(accounts.map(|it| (it.owner, it.registrar.name)).collect())
     }
@@ -44,6 +44,15 @@ impl Registrars {
     /// The name of `owner`.
     pub fn name_of(&self, owner: Owner) -> &str {
         self.0.get(&owner).map_or("the registry", String::as_str)
+    }
+
+    /// The same as an update names it.
+    pub fn word_for(&self, owner: Owner) -> &str {
+        if owner == Owner::REGISTRY {
+            crate::update::REGISTRY_AS_OWNER
+        } else {
+            self.name_of(owner)
+        }
     }
 
     /// The registrar, or the operators and their proposal.

@@ -36,8 +36,9 @@ impl Caches {
 
     /// For an import that is signed for the first time, whose held records have TTLs up to `held_s`.
     pub fn begin(zone: &mut Draft, books: &mut Overlay, settings: &Settings, held_s: u32) {
-        let ttls = zone.leaves().flat_map(|leaf| leaf.rrsets()).map(|rrset| rrset.ttl);
-        books.put(books::LONGEST_TTL, Some(books::encode(&ttls.fold(held_s, u32::max))));
+        let ttls = zone.read_in_parts(|all| all.flat_map(|it| it.rrsets()).map(|it| it.ttl).max());
+        let longest_s = ttls.into_iter().flatten().fold(held_s, u32::max);
+        books.put(books::LONGEST_TTL, Some(books::encode(&longest_s)));
         zone.set_keys_ttl(DNSKEY_TTL_S.min(settings.signature_lifetime_s / 4));
     }
 

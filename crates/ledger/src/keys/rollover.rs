@@ -7,12 +7,12 @@ use super::{
     CLUSTER_KEY, Caches, KeyNumber,
     foreign::{MAX_BYTES, MAX_KEYS},
 };
-use crate::{State, legacy};
+use crate::{State, legacy, renewal::BATCH_LEAVES};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use septet_zone::{Draft, Fact, PublicKey, ZoneKey, differences, trie};
 use serde::{Deserialize, Serialize};
 
-/// The walk signs one leaf for each millisecond, within these limits for one version.
+/// Where no leader offers a batch, the walk signs one leaf for each millisecond, within these limits for one version.
 const WALK_LEAVES: (usize, usize) = (8, 256);
 
 /// A DNSSEC algorithm with which a cluster can sign.
@@ -221,10 +221,19 @@ impl ZoneKeys {
         self.signing.iter().any(|key| key.stage.is_due(now_ms))
     }
 
-    /// Takes the steps that are due. `gap_ms` is the steady time since the last version.
-    pub(crate) fn advance(&mut self, zone: &mut Draft, caches: Caches, now_ms: u64, gap_ms: u64) {
+    /// Takes the steps that are due. `gap_ms` is the steady time since the last version, and
+    /// this one may have room for a batch.
+    pub(crate) fn advance(
+        &mut self,
+        zone: &mut Draft,
+        caches: Caches,
+        now_ms: u64,
+        gap_ms: u64,
+        has_room: bool,
+    ) {
         let after = |wait_s: u64| now_ms + 1000 * wait_s;
-        let leaves = (gap_ms as usize).clamp(WALK_LEAVES.0, WALK_LEAVES.1);
+        let step = (gap_ms as usize).clamp(WALK_LEAVES.0, WALK_LEAVES.1);
+        let leaves = if has_room { BATCH_LEAVES } else { step };
         self.signing.retain_mut(|key| {
             key.stage = match key.stage {
                 stage if !stage.is_due(now_ms) => stage,

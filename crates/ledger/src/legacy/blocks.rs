@@ -72,3 +72,8 @@ pub(crate) fn leaves_ticks_undated(level: Level) -> bool {
 pub(crate) fn ignores_tick_requests(level: Level) -> bool {
     level < Level::V9
 }
+
+/// Below level 9 the first signing's batches have one size, and a rollover takes none.
+pub(crate) fn has_small_batches(level: Level) -> bool {
+    level < Level::V9
+}

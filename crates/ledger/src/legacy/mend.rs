@@ -26,7 +26,12 @@ pub(super) fn run(books: &mut Overlay, zone: &mut Draft) -> Result<Vec<Name>, Ba
     names::note_mended(books);
     let mut hosts = mend_entries(books, zone);
     for name in &mended.dropped {
-        hosts.extend(census::count(books, &before, name, None));
+        hosts.extend(census::count(
+            books,
+            zone.origin(),
+            name,
+            [before.leaf(name.as_slice()), None],
+        ));
     }
     hosts.extend(mended.kept.iter().map(|name| name.as_slice().into()));
     mended.dropped.extend(import::settle_hosts(books, zone, hosts));

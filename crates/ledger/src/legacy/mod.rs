@@ -25,6 +25,7 @@ pub(crate) mod names;
 pub(crate) mod orders;
 pub(crate) mod outcomes;
 pub(crate) mod raise;
+pub(crate) mod turns;
 pub(crate) mod updates;
 
 use crate::Level;

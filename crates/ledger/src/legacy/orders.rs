@@ -24,6 +24,7 @@ const UNCONDITIONAL: &[u8] = b"ANY.";
 pub(crate) fn ignores(level: Level, action: &Action) -> bool {
     level
         < match action {
+            Action::LimitRedirections { .. } => Level::V9,
             Action::RaiseSerial { .. } => Level::V8,
             Action::Disown { .. }
             | Action::IfUnchanged { .. }

@@ -16,9 +16,10 @@ use crate::{
     salt, undelegated,
 };
 use septet_zone::{
-    Draft, Leaf, Name, Owner, ZoneKey, trie::Overlay, undelegated::above_orphan_glue,
+    Name, Owner, ZoneKey,
+    trie::Overlay,
+    undelegated::{above_orphan_glue, own_leaves},
 };
-use std::collections::HashSet;
 
 impl Author {
     /// For what the cluster does by itself, as when the raise deletes a name.
@@ -93,12 +94,7 @@ pub(crate) fn take_import(ledger: &mut Ledger, key: &ZoneKey) -> bool {
 fn to_level_7(Ledger { zone, books, progress, .. }: &mut Ledger) {
     if progress.level < Level::V7 {
         // Orphan glue has been the registry's, so the names above it are too.
-        let others = leaves_where(zone, |leaf| !leaf.is_delegation());
-        let names = HashSet::<&[u8]>::from_iter(others.iter().map(|leaf| leaf.name()));
-        let uses_one = |leaf: &Leaf| census::servers(*leaf).any(|it| names.contains(it));
-        let users = leaves_where(zone, |leaf| leaf.is_delegation() && uses_one(leaf));
-        let adopted =
-            above_orphan_glue(|| others.iter().chain(&users).copied(), Owner::REGISTRY, |_| false);
+        let adopted = above_orphan_glue(zone, &own_leaves(zone), Owner::REGISTRY, |_| false);
         undelegated::add(books, zone.origin(), adopted);
         progress.level = Level::V7;
     }
@@ -106,10 +102,6 @@ fn to_level_7(Ledger { zone, books, progress, .. }: &mut Ledger) {
     if books.get(&books::DELEGATIONS).is_none() {
         census::take(books, zone);
     }
-}
-
-fn leaves_where(zone: &Draft, is_wanted: impl Fn(&Leaf) -> bool + Sync) -> Vec<Leaf<'_>> {
-    zone.read_in_parts(|leaves| Vec::from_iter(leaves.filter(&is_wanted))).concat()
 }
 
 /// As [`to_level_7`], it reads the zone once in a cluster's life. There is no `author` in the first version of a cluster that begins at level 8.
@@ -134,7 +126,10 @@ fn to_level_8(ledger: &mut Ledger, key: &ZoneKey, author: Option<Author>) -> Res
 }
 
 /// It does not read the zone. Whoever makes its version hashes all leaves anew, under the salt.
-fn to_level_9(Ledger { zone, books, progress, affairs, .. }: &mut Ledger, block: &Block) {
+fn to_level_9(ledger: &mut Ledger, block: &Block) {
+    // Simplex's terms can change only where an epoch begins.
+    ledger.seat_anew();
+    let Ledger { zone, books, progress, affairs, .. } = ledger;
     salt::choose(books, affairs.period.as_ref().expect("the key is made"), block);
     // Rule: a revision names one root of the zone. So the new root gets a new one.
     zone.renew_apex();

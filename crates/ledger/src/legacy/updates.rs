@@ -16,6 +16,11 @@ pub(crate) fn has_no_brake(level: Level) -> bool {
     level < Level::V7
 }
 
+/// Below level 9 redirections are not counted.
+pub(crate) fn overlooks_redirections(level: Level) -> bool {
+    level < Level::V9
+}
+
 /// To a level that lacks `directive`, its record is an ordinary TXT record.
 pub(crate) fn lacks(level: Level, directive: &Directive) -> bool {
     match directive {

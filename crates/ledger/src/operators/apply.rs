@@ -6,7 +6,7 @@ use crate::{
     chain::{Author, Recorder},
     keys::{Caches, KeyObjection, ZoneKeys},
     legacy, outcomes,
-    registry::brake,
+    registry::{brake, redirections},
     ticker::Ticker,
 };
 use bytes::Bytes;
@@ -98,6 +98,13 @@ impl Office<'_> {
                 let now_ms = self.progress.clock.steady_ms;
                 for account in Vec::from_iter(self.accounts()) {
                     brake::forget_refusal_unless_on(self.books, account.owner, now_ms);
+                }
+            }
+            Action::LimitRedirections { registrar, limit } => {
+                limit.write(self.books, self.owner_named(registrar.as_deref())?);
+                let now_ms = self.progress.clock.steady_ms;
+                for account in Vec::from_iter(self.accounts()) {
+                    redirections::forget_ended_alarm(self.books, account.owner, now_ms);
                 }
             }
             Action::SetQuota { registrar, quota } => {

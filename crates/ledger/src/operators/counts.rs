@@ -37,6 +37,7 @@ enum Subject<'a> {
     Serial,
     /// Any order about the zone's keys can undo any other.
     ZoneKeys,
+    Redirections(Option<&'a str>),
 }
 
 impl Subject<'_> {
@@ -69,6 +70,9 @@ impl Subjects {
             Action::SetRole { registrar, .. } => Subject::Role(registrar),
             Action::SetQuota { registrar, .. } | Action::SetBrake { registrar, .. } => {
                 Subject::Limits(registrar.as_deref())
+            }
+            Action::LimitRedirections { registrar, .. } => {
+                Subject::Redirections(registrar.as_deref())
             }
             Action::Move { delegation, to } => {
                 let verb = Verb::Move { to: to.clone() };

@@ -145,6 +145,8 @@ pub enum Action {
     SetBrake { registrar: Option<String>, deletions: DeletionLimit, quota: Option<Quota> },
     /// Takes the serial above this one, which another signer has shown, unless it is there already.
     RaiseSerial { above: u32 },
+    /// Sets a registrar's limit on redirections, or with none that of all which have none of their own.
+    LimitRedirections { registrar: Option<String>, limit: crate::RedirectionLimit },
 }
 
 /// All that an approval covers.

@@ -86,6 +86,8 @@ pub enum Prior {
         #[borsh(deserialize_with = "read_value")]
         value: Option<Box<Prior>>,
     },
+    /// The limit on redirections in force.
+    Redirections(crate::RedirectionLimit),
 }
 
 impl Prior {
@@ -242,6 +244,10 @@ impl Office<'_> {
                 let owner = self.owner_named(registrar.as_deref()).ok()?;
                 let deletions = DeletionLimit::of(books, Some(owner));
                 Prior::Brake { deletions, quota: quota.map(|_| Quota::of(books, owner)) }
+            }
+            Action::LimitRedirections { registrar, .. } => {
+                let owner = self.owner_named(registrar.as_deref()).ok()?;
+                Prior::Redirections(crate::RedirectionLimit::of(books, owner))
             }
             Action::SetRole { registrar, .. } => {
                 Prior::Role(Role::of(books, self.account(registrar).ok()?.owner))

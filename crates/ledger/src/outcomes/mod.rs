@@ -120,12 +120,16 @@ impl<'a> Outcomes<'a> {
         Self { index, new: HashMap::new() }
     }
 
-    /// Whether `request` has an outcome or may have had one, given its registrar's `floors`.
-    pub fn is_replay(&self, books: &Overlay, floors: &Floors, request: &Request) -> bool {
+    /// Whether `request` has got an outcome in this block, or may have had one that is forgotten, given
+    /// its registrar's `floors`.
+    pub fn bars(&self, floors: &Floors, request: &Request) -> bool {
         let expiry = request.validity().expiration;
-        floors.cover(expiry)
-            || self.new.contains_key(&(expiry, page::id_of(request)))
-            || find(|key| books.get(key), self.index, request).is_some()
+        floors.cover(expiry) || self.new.contains_key(&(expiry, page::id_of(request)))
+    }
+
+    /// Whether `books` have an outcome of `request`.
+    pub fn is_remembered(&self, books: &Overlay, request: &Request) -> bool {
+        find(|key| books.get(key), self.index, request).is_some()
     }
 
     /// The caller counts it in the [`Usage`] of `account`, whose present key has signed `request`.

@@ -4,7 +4,7 @@
 //! A key's running total is part of its [`Usage`](crate::Usage), which each of its updates rewrites
 //! anyway. Once a minute that total is copied to a log, so the window costs a block no further write.
 
-use crate::books::{self, BRAKE_LIMITS, BRAKE_LOGS, BRAKE_REFUSALS};
+use crate::books::{self, BRAKE_LIMITS, BRAKE_LOGS, BRAKE_REFUSALS, REDIRECTION_LOGS};
 use crate::{census, reckoning::MAX_JITTER_MS};
 use borsh::{
     BorshDeserialize, BorshSerialize,
@@ -62,25 +62,34 @@ impl DeletionLimit {
 /// One key's running total.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
-    /// All that it has ever removed, less all that it has created.
-    net_deletions: i64,
+    /// For deletions: all that it has ever removed, less all that it has created.
+    total: i64,
     /// The first minute for which the log has no total yet.
     unlogged_minute: u64,
 }
 
 /// Minutes in which a key's total has changed, oldest first, each with the total at its start.
 type Log = Vec<(u64, i64)>;
+/// The kind of a log in the books, and whose it is.
+type Place = (Key, Owner);
 /// The minute in which the brake last refused a key, and the limit at that time.
 type LastRefusal = (u64, DeletionLimit);
 
-fn minute(steady_ms: u64) -> u64 {
+pub(super) fn minute(steady_ms: u64) -> u64 {
     steady_ms / 60_000
 }
 
-fn window<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner, steady_ms: u64) -> Log {
-    let mut log: Log =
-        books(&books::owner_key(BRAKE_LOGS, owner)).map(books::decode).unwrap_or_default();
-    log.retain(|(logged, _)| logged + WINDOW_MINUTES >= minute(steady_ms));
+pub(super) fn is_within_the_hour(earlier_minute: u64, steady_ms: u64) -> bool {
+    earlier_minute + WINDOW_MINUTES >= minute(steady_ms)
+}
+
+fn window<'a>(
+    books: impl Fn(&Key) -> Option<&'a [u8]>,
+    (kind, owner): Place,
+    steady_ms: u64,
+) -> Log {
+    let mut log: Log = books(&books::owner_key(kind, owner)).map(books::decode).unwrap_or_default();
+    log.retain(|(logged, _)| is_within_the_hour(*logged, steady_ms));
     log
 }
 
@@ -89,10 +98,20 @@ impl Tally {
     pub fn in_last_hour<'a>(
         &self,
         books: impl Fn(&Key) -> Option<&'a [u8]>,
-        owner: Owner,
+        log: Place,
         steady_ms: u64,
     ) -> i64 {
-        window(books, owner, steady_ms).first().map_or(0, |(_, start)| self.net_deletions - start)
+        window(books, log, steady_ms).first().map_or(0, |(_, start)| self.total - start)
+    }
+
+    pub fn add(&mut self, books: &mut Overlay, (kind, owner): Place, steady_ms: u64, amount: i64) {
+        if amount != 0 && minute(steady_ms) >= self.unlogged_minute {
+            let mut log = window(|key| books.get(key), (kind, owner), steady_ms);
+            log.push((minute(steady_ms), self.total));
+            books.put(books::owner_key(kind, owner), Some(books::encode(&log)));
+            self.unlogged_minute = minute(steady_ms) + 1;
+        }
+        self.total += amount;
     }
 
     /// Counts the `net_deletions` of an update of `owner`'s. If the brake refuses it, that is noted
@@ -106,7 +125,7 @@ impl Tally {
     ) -> bool {
         if net_deletions > 0 {
             let read = |key: &Key| books.get(key);
-            let total = self.in_last_hour(read, owner, steady_ms) + net_deletions;
+            let total = self.in_last_hour(read, (BRAKE_LOGS, owner), steady_ms) + net_deletions;
             let limit = DeletionLimit::of(read, Some(owner));
             if limit.per_hour(read).is_some_and(|limit| total > limit as i64) {
                 let refusal: LastRefusal = (minute(steady_ms), limit);
@@ -114,28 +133,37 @@ impl Tally {
                 return false;
             }
         }
-        if net_deletions != 0 && minute(steady_ms) >= self.unlogged_minute {
-            let mut log = window(|key| books.get(key), owner, steady_ms);
-            log.push((minute(steady_ms), self.net_deletions));
-            books.put(books::owner_key(BRAKE_LOGS, owner), Some(books::encode(&log)));
-            self.unlogged_minute = minute(steady_ms) + 1;
-        }
-        self.net_deletions += net_deletions;
+        self.add(books, (BRAKE_LOGS, owner), steady_ms, net_deletions);
         true
     }
+}
 
-    /// Writes the end of a [`Usage`](crate::Usage), which has no tally at level 6.
-    pub fn write_last(&self, writer: &mut impl Write) -> io::Result<()> {
-        if *self == Self::default() { Ok(()) } else { self.serialize(writer) }
+/// The end of a [`Usage`](crate::Usage). Level 6 has neither tally, and levels 7 and 8 only the first,
+/// so those that are still unused are left off the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Tallies {
+    pub deletions: Tally,
+    pub redirections: Tally,
+}
+
+impl BorshSerialize for Tallies {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let all = [self.deletions, self.redirections];
+        let used = all.iter().rposition(|it| *it != Tally::default()).map_or(0, |at| at + 1);
+        all[..used].iter().try_for_each(|it| BorshSerialize::serialize(it, writer))
     }
+}
 
-    /// Reads what [`Self::write_last`] wrote.
-    pub fn read_last(reader: &mut impl Read) -> io::Result<Self> {
-        let mut first = [0];
-        match reader.read(&mut first)? {
-            0 => Ok(Self::default()),
-            _ => Self::deserialize_reader(&mut first.chain(reader)),
-        }
+impl BorshDeserialize for Tallies {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut next = || {
+            let mut first = [0];
+            match reader.read(&mut first)? {
+                0 => Ok(Tally::default()),
+                _ => Tally::deserialize_reader(&mut first.chain(&mut *reader)),
+            }
+        };
+        Ok(Self { deletions: next()?, redirections: next()? })
     }
 }
 
@@ -147,7 +175,7 @@ pub(crate) fn is_on<'a>(
 ) -> bool {
     let last = books(&books::owner_key(BRAKE_REFUSALS, owner)).map(books::decode::<LastRefusal>);
     last.is_some_and(|(at, limit)| {
-        at + WINDOW_MINUTES >= minute(steady_ms) && limit == DeletionLimit::of(books, Some(owner))
+        is_within_the_hour(at, steady_ms) && limit == DeletionLimit::of(books, Some(owner))
     })
 }
 
@@ -159,7 +187,9 @@ pub(crate) fn allow_for_leap(books: &mut Overlay, steady_ms: [u64; 2]) {
     if to == from {
         return;
     }
-    let logs = books.iter_from(&BRAKE_LOGS).take_while(|(key, _)| key[0] == BRAKE_LOGS[0]);
+    let logs = [&BRAKE_LOGS, &REDIRECTION_LOGS]
+        .into_iter()
+        .flat_map(|kind| books.iter_from(kind).take_while(|(key, _)| key[0] == kind[0]));
     for (key, mut log) in Vec::from_iter(logs.map(|(key, it)| (*key, books::decode::<Log>(it)))) {
         log.iter_mut().filter(|(logged, _)| *logged >= first).for_each(|it| it.0 += to - from);
         books.put(key, Some(books::encode(&log)));

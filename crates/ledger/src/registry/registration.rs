@@ -6,7 +6,9 @@
 
 use crate::undelegated::{self, Entry};
 use domain::base::iana::Rtype;
-use septet_zone::{Delegation, Draft, Name, Owner, Place, Record, marks::Holds, trie::Overlay};
+use septet_zone::{
+    Delegation, Draft, Name, Owner, Place, Record, Replacement, marks::Holds, trie::Overlay,
+};
 
 #[derive(Clone)]
 pub(crate) struct Registration {
@@ -47,8 +49,39 @@ pub(crate) struct Write {
     pub was_undelegated: bool,
 }
 
+/// A [`Write`] for which all has been done that no other can affect.
+pub(crate) enum Prepared {
+    /// The name is a delegation in the DNS or is free, both before and after.
+    Delegation(Name, Replacement),
+    Other(Write),
+}
+
+impl Prepared {
+    pub fn apply(self, books: &mut Overlay, zone: &mut Draft) {
+        match self {
+            Self::Delegation(cut, new) => undelegated::replace(books, zone, &cut, new),
+            Self::Other(write) => write.apply_outside_dns(books, zone),
+        }
+    }
+}
+
 impl Write {
     pub fn apply(self, books: &mut Overlay, zone: &mut Draft) {
+        self.prepare(zone).apply(books, zone);
+    }
+
+    pub fn prepare(self, zone: &Draft) -> Prepared {
+        if self.was_undelegated
+            || self.after.as_ref().is_some_and(|it| it.holds.any() || !it.has_ns())
+        {
+            return Prepared::Other(self);
+        }
+        let new = self.after.map(|it| Delegation { owner: it.owner, records: it.records });
+        let replacement = zone.prepare(&self.name, new);
+        Prepared::Delegation(self.name, replacement)
+    }
+
+    fn apply_outside_dns(self, books: &mut Overlay, zone: &mut Draft) {
         let Self { name, after, was_undelegated } = self;
         if was_undelegated {
             undelegated::set_held(books, &name, zone.origin(), None);
@@ -66,10 +99,6 @@ impl Write {
                     zone.origin(),
                     Some((holds, Delegation { owner, records })),
                 );
-            }
-            _ if !was_undelegated && after.as_ref().is_none_or(Registration::has_ns) => {
-                let new = after.map(|it| Delegation { owner: it.owner, records: it.records });
-                undelegated::set_delegation(books, zone, &name, new);
             }
             Some(after) => undelegated::rewrite(books, zone, &name, after.owner, after.records),
             None => {

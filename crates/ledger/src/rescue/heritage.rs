@@ -148,6 +148,7 @@ impl Estate {
             heritage: Some(heritage),
             serial_period: crate::SerialPeriod::OFF,
             algorithm: None,
+            rights: Default::default(),
             ..cluster.genesis.clone()
         }
     }

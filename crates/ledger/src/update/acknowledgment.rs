@@ -2,7 +2,7 @@
 
 use crate::{Site, purpose::Purpose};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use domain::base::iana::{ExtendedErrorCode, Rcode};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest, trie::Hash};
@@ -256,15 +256,20 @@ pub struct Acknowledgment {
 }
 
 impl Acknowledgment {
-    /// The encoding of one for each of `signatures`. Their `roster` is encoded only once.
+    /// The encoding of one for each of `signatures`. They share one buffer.
     pub fn encode_each(
         signatures: &[TreeSignature],
         roster: &SealedRoster,
-    ) -> impl Iterator<Item = Vec<u8>> {
+    ) -> impl Iterator<Item = Bytes> {
         let roster = borsh::to_vec(roster).expect("a vector takes any input");
+        let bytes = |it: &TreeSignature| 64 + 4 + it.path.as_flattened().len() + roster.len();
+        let mut all = BytesMut::with_capacity(signatures.iter().map(bytes).sum());
         signatures.iter().map(move |TreeSignature { signature, path }| {
             let length = (path.len() as u32).to_le_bytes();
-            [&signature[..], &length, path.as_flattened(), &roster].concat()
+            for part in [&signature[..], &length, path.as_flattened(), &roster] {
+                all.put_slice(part);
+            }
+            all.split().freeze()
         })
     }
 }

@@ -2,8 +2,8 @@
 //! and rewrites of large delegations. A few bytes can change one TTL in a delegation of 17 kB, and
 //! every replica then hashes, stores and sends all of it.
 
-use super::{limits::ORDINARY_DELEGATION_BYTES, view::below};
-use septet_zone::{Record, rules::record_bytes};
+use super::limits::ORDINARY_DELEGATION_BYTES;
+use septet_zone::{Record, names::below, rules::record_bytes};
 use std::collections::BTreeSet;
 
 /// A leaf's link, signature and place in the trie.

@@ -9,12 +9,12 @@ use super::{
     directive::{Authority, Directive},
     edit::Edit,
     records::{Record, Records},
-    view::{Found, Standing, View, is_within, path},
+    view::{Found, Standing, View},
     wire::Entry,
 };
 use crate::registry::Role;
 use domain::base::iana::{Class, Rtype};
-use septet_zone::Owner;
+use septet_zone::{Owner, answer::is_within, names::path};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Keyed by the cut.

@@ -6,7 +6,11 @@ use super::{Refusal, records::Record};
 use crate::{Level, books, chain::Recorder, legacy, registry::Role};
 use domain::base::iana::Rtype;
 use septet_zone::{Owner, marks::Holder, trie::Overlay, undelegated::KEYWORD};
-use std::{cell::OnceCell, collections::HashMap, fmt};
+use std::{
+    cell::{OnceCell, RefCell},
+    collections::HashMap,
+    fmt,
+};
 
 /// Stands for the registry where a registrar is named.
 pub const REGISTRY_AS_OWNER: &str = "@";
@@ -89,6 +93,8 @@ pub(crate) struct Authority<'a> {
     pub level: Level,
     pub directory: &'a Directory,
     pub recorder: &'a Recorder,
+    /// Gets each name that the recorder is asked about.
+    pub asked: &'a RefCell<Vec<Vec<u8>>>,
 }
 
 impl Authority<'_> {

@@ -74,6 +74,18 @@ impl Edit<'_> {
         i64::from(before && !self.marks.holds.any()) - i64::from(after && !self.holds.any())
     }
 
+    /// See [`Plan::redirections`](super::Plan::redirections).
+    pub fn redirects(&self) -> bool {
+        let Self { cut, before, after, .. } = self;
+        let mut ways = after.iter().filter(|it| it.rtype != Rtype::DS);
+        let old_ds = || before.rrset(cut, Rtype::DS);
+        !before.is_empty()
+            && (ways.any(|it| !before.contains(it))
+                || after.is_empty()
+                || self.has_ns() == [true, false]
+                || !old_ds().is_empty() && !old_ds().iter().any(|it| after.contains(it)))
+    }
+
     /// Adds the hold of `holder`, for a sender of this `rank`.
     pub fn hold(&mut self, holder: Holder, rank: Holder) -> Result<(), Refusal> {
         self.holds = self.holds.with(holder);

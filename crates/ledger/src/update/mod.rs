@@ -30,3 +30,4 @@ pub(crate) use records::Record;
 pub use refusal::Refusal;
 pub use request::{Request, UpdateId, Verified, growth_claim};
 pub use sig0::{key_tag, sign, sign_backdated};
+pub use wire::read_record;

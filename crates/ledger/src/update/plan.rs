@@ -15,7 +15,7 @@ use crate::{
     Level,
     chain::{Change, Note, What},
     legacy,
-    registry::registration::{Registration, Write},
+    registry::registration::{Prepared, Registration, Write},
 };
 use septet_zone::{
     Draft, Name, Owner,
@@ -27,7 +27,7 @@ use septet_zone::{
 #[derive(Default)]
 pub(crate) struct Plan {
     /// Each with what the history is to say of it.
-    writes: Vec<(Write, Note)>,
+    writes: Vec<(Prepared, Note)>,
     /// The names that are already as the update would have them.
     confirmed: Vec<Name>,
     /// The same for free names, if the sender is no back end.
@@ -36,6 +36,9 @@ pub(crate) struct Plan {
     pub growth_bytes: Vec<(Owner, i64)>,
     /// How many more delegations leave the DNS than enter it.
     pub net_deletions: i64,
+    /// How many names that had records get a further name server or address, or lose their NS set or all
+    /// their DS records. A deletion counts, since the next update could create the name with other servers.
+    pub redirections: i64,
 }
 
 impl Plan {
@@ -55,7 +58,7 @@ impl Plan {
         for edit in &edits? {
             mentions.for_pages.remove(edit.cut);
             edit.after.iter().for_each(|record| _ = mentions.free.remove(record.name));
-            plan.add(edit, zone.origin(), sender.level);
+            plan.add(edit, draft, sender.level);
         }
         if !legacy::updates::notes_only_changes(sender.level) {
             plan.confirmed = mentions.for_pages.into_iter().map(to_name).collect();
@@ -78,7 +81,8 @@ impl Plan {
         }
     }
 
-    fn add(&mut self, edit: &Edit, origin: &[u8], level: Level) {
+    fn add(&mut self, edit: &Edit, draft: &Draft, level: Level) {
+        let origin = draft.origin().as_slice();
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
         // A name that has only an owner takes room too.
         let [was_owned, is_owned] = legacy::updates::owners_that_count(level, edit.undelegates)
@@ -89,6 +93,8 @@ impl Plan {
         );
         self.grow(owner, held_bytes(cut, origin, edit.after.bytes().max(is_owned.into())));
         self.net_deletions += edit.net_deletions();
+        self.redirections +=
+            i64::from(!legacy::updates::overlooks_redirections(level) && edit.redirects());
         let name = to_name(cut);
         let after = || Registration { owner, holds, records: edit.after.to_owned(&name) };
         let write = Write {
@@ -97,7 +103,7 @@ impl Plan {
             name,
         };
         let note = note_of(edit, write.name.clone());
-        self.writes.push((write, note));
+        self.writes.push((write.prepare(draft), note));
     }
 
     fn grow(&mut self, owner: Owner, bytes: i64) {

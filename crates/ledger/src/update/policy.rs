@@ -9,16 +9,17 @@ use super::{
     edit::Edit,
     limits::{MAX_DS, MAX_GLUE, MAX_NAMES, MAX_NS, MAX_TTL_S},
     records::{Record, Records},
-    view::{View, below, is_within},
+    view::View,
 };
 use crate::{Level, legacy, look_alikes, registry::Role};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Owner,
+    answer::is_within,
     key::ds_digest_bytes,
     loadable,
     marks::Holder,
-    names,
+    names::{self, below},
     rules::{self, Part},
 };
 use std::collections::BTreeSet;

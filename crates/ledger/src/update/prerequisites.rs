@@ -7,10 +7,11 @@ use super::{
     Refusal,
     directive::{Authority, Directive},
     records::{Record, Records},
-    view::{Standing, View, is_within},
+    view::{Standing, View},
     wire::Entry,
 };
 use domain::base::iana::{Class, Rtype};
+use septet_zone::answer::is_within;
 
 /// Follows the pseudocode of section 3.2.5, so that the first failure is the one reported.
 pub(super) fn check<'a>(
@@ -67,6 +68,7 @@ fn is_met<'a>(record: &Record<'a>, sender: Authority, zone: &mut View<'a>) -> Op
     Some(match directive {
         Directive::Free => owner.is_none(),
         Directive::UntouchedSince(count, deleter) => {
+            sender.asked.borrow_mut().push(record.name.into());
             sender.recorder.is_untouched_since(zone.books, record.name, count, deleter)
         }
         _ if owner.is_none() => return None,

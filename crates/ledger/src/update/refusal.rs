@@ -118,6 +118,11 @@ pub enum Refusal {
          allows; wait, or ask the operators for set-quota --deletions-per-hour"
     )]
     Braked = 54,
+    #[error(
+        "this key would redirect, delete or take the DS records from more names in an hour than its \
+         limit allows; wait, or ask the operators for set-quota --redirections-per-hour"
+    )]
+    TooManyRedirections = 55,
 
     // Roles, holds, locks and reservations.
     #[error("the name is locked: only an order of the registry's operators can change it")]
@@ -168,7 +173,7 @@ impl Refusal {
             // From the range for private use (RFC 8914 section 5.2).
             Self::OverQuota => ExtendedErrorCode::from_int(49_160),
             Self::TooMuchRewriting => ExtendedErrorCode::from_int(49_161),
-            Self::Braked => ExtendedErrorCode::from_int(49_162),
+            Self::Braked | Self::TooManyRedirections => ExtendedErrorCode::from_int(49_162),
             Self::Locked => ExtendedErrorCode::from_int(49_163),
             Self::Reserved => ExtendedErrorCode::from_int(49_164),
             Self::HeldByOthers => ExtendedErrorCode::from_int(49_165),

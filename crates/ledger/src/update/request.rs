@@ -6,7 +6,6 @@ use super::{
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
     plan::Plan,
     sig0::{self, Sig0},
-    view::below,
     wire::{self, Fields, HEADER_BYTES, Reader, Sections},
 };
 use crate::{Level, purpose::Purpose, registry::Role};
@@ -16,7 +15,7 @@ use domain::base::{
     HeaderCounts, HeaderSection, ParsedName,
     iana::{Class, Opcode, Rtype},
 };
-use septet_zone::{Draft, Name, Owner, Validity, nsec3, trie::Key, trie::Overlay};
+use septet_zone::{Draft, Name, Owner, Validity, names::below, nsec3, trie::Key, trie::Overlay};
 use std::{fmt, sync::Arc};
 
 /// Names an update: a hash of the bytes that its signature covers.
@@ -55,9 +54,11 @@ struct Parsed {
     edns_version: u8,
 }
 
-impl Request {
-    /// Checks the framing and the zone section (RFC 2136 section 3.1), and finds the signature.
-    pub fn parse(bytes: Bytes, origin: &Name) -> Result<Self, Refusal> {
+static ID: Purpose = Purpose::new("septet 1 update");
+
+impl Parsed {
+    /// The caller fills in the id and the key of the account.
+    fn without_hashes(bytes: Bytes, origin: &Name) -> Result<Self, Refusal> {
         Refusal::TooLarge.unless(bytes.len() <= MAX_MESSAGE_BYTES)?;
         let mut reader = Reader::from_ref(&bytes[..]);
         let counts = read_header(&mut reader)?;
@@ -77,19 +78,40 @@ impl Request {
         Refusal::Unsigned.unless(sig_start.is_some())?;
         let sig0 = Sig0::parse(record)?;
         let (cost_us, labels) = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
-        static ID: Purpose = Purpose::new("septet 1 update");
-        let id = UpdateId(ID.hash(&sig0::covered(body, record)));
-        let (body_bytes, account_key) = (body.len(), crate::account_key(&sig0.signer));
-        Ok(Self(Arc::new(Parsed {
-            body_bytes,
-            bytes,
-            sig0,
-            id,
-            account_key,
-            cost_us,
-            labels,
-            edns_version,
-        })))
+        let (body_bytes, id, account_key) = (body.len(), UpdateId([0; 32]), Key::default());
+        Ok(Self { body_bytes, bytes, sig0, id, account_key, cost_us, labels, edns_version })
+    }
+
+    fn covered(&self) -> Vec<u8> {
+        let (body, record) = self.bytes.split_at(self.body_bytes);
+        sig0::covered(body, record)
+    }
+}
+
+impl Request {
+    /// Checks the framing and the zone section (RFC 2136 section 3.1), and finds the signature.
+    pub fn parse(bytes: Bytes, origin: &Name) -> Result<Self, Refusal> {
+        let parsed = Parsed::without_hashes(bytes, origin)?;
+        let (id, account_key) =
+            (ID.hash(&parsed.covered()), crate::account_key(&parsed.sig0.signer));
+        Ok(Self(Arc::new(Parsed { id: UpdateId(id), account_key, ..parsed })))
+    }
+
+    /// As [`Self::parse`], and faster for many.
+    pub fn parse_each(
+        messages: impl Iterator<Item = Bytes>,
+        origin: &Name,
+    ) -> Vec<Result<Self, Refusal>> {
+        let all = Vec::from_iter(messages.map(|bytes| Parsed::without_hashes(bytes, origin)));
+        let covered = Vec::from_iter(all.iter().flatten().map(Parsed::covered));
+        let ids = ID.hash_each(covered.iter().map(Vec::as_slice));
+        let keys = crate::books::account_keys(all.iter().flatten().map(|it| &it.sig0.signer));
+        let mut hashes = ids.into_iter().zip(keys);
+        let complete = |parsed: Result<Parsed, Refusal>| {
+            let (parsed, (id, account_key)) = (parsed?, hashes.next().expect("each has them"));
+            Ok(Self(Arc::new(Parsed { id: UpdateId(id), account_key, ..parsed })))
+        };
+        all.into_iter().map(complete).collect()
     }
 
     /// The place in the books of its signer's account.
@@ -182,11 +204,7 @@ impl Request {
 
     /// As [`Self::verify`], and several times as fast for eight or more.
     pub fn verify_each(requests: &[(Self, [u8; 32])]) -> Vec<Result<Verified, Refusal>> {
-        let covered = requests.iter().map(|(request, _)| {
-            let (body, record) = request.0.bytes.split_at(request.0.body_bytes);
-            sig0::covered(body, record)
-        });
-        let covered: Vec<_> = covered.collect();
+        let covered = Vec::from_iter(requests.iter().map(|(request, _)| request.0.covered()));
         let signed = requests.iter().zip(&covered).map(|((request, key), message)| {
             let signature = request.0.bytes.last_chunk().expect("parsing has found a signature");
             septet_simd::Signed { key, message, signature }
@@ -254,6 +272,7 @@ impl Verified {
             level: Level::NEWEST,
             directory,
             recorder: &Default::default(),
+            asked: &Default::default(),
         };
         let plan = self.plan(sender, (draft, books), &mut { i64::MAX })?;
         plan.carry_out(draft, books, |_, _| {});

@@ -15,7 +15,11 @@ use crate::{
     undelegated::{self, Entry},
 };
 use septet_zone::{
-    Draft, Leaf, Owner, marks::Marks, names::suffixes, seal::SEAL_LABEL, trie::Overlay,
+    Draft, Leaf, Owner,
+    marks::Marks,
+    names::{below, path},
+    seal::SEAL_LABEL,
+    trie::Overlay,
 };
 use std::{
     cell::LazyCell,
@@ -251,23 +255,4 @@ fn outside_delegations<'a>(
         (None, _) => Standing::AboveOthers,
     };
     (standing, Records::of(leaf))
-}
-
-/// Whether `name` is at or below `top`.
-pub(super) fn is_within(name: &[u8], top: &[u8]) -> bool {
-    suffixes(name).any(|suffix| suffix == top)
-}
-
-/// The names from `name` up to just below `top`, which it is within.
-pub(super) fn below<'a>(name: &'a [u8], top: &[u8]) -> impl Iterator<Item = &'a [u8]> {
-    suffixes(name).take_while(|suffix| suffix.len() > top.len())
-}
-
-/// As [`below`], from the top down.
-pub(super) fn path<'a>(name: &'a [u8], top: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-    let (mut lengths, mut count) = ([0_u8; 127], 0);
-    for (length, suffix) in lengths.iter_mut().zip(below(name, top)) {
-        (*length, count) = (suffix.len() as u8, count + 1);
-    }
-    (0..count).rev().map(move |at| &name[name.len() - usize::from(lengths[at])..])
 }

@@ -52,8 +52,19 @@ pub(super) fn name(reader: &mut Reader) -> Result<Name, Refusal> {
     Name::from_octets(Bytes::from(name)).map_err(|_| Refusal::Malformed)
 }
 
+/// Reads a record of any message, and gives it in the form in which the zone keeps it.
+pub fn read_record(reader: &mut Parser<[u8]>) -> Result<(Class, septet_zone::Record), Refusal> {
+    let (name, mut expanded) = (name(reader)?, Vec::new());
+    let Fields { rtype, class, ttl, rdata } = Fields::read(reader)?;
+    append_rdata(rtype, rdata, &mut expanded)?;
+    Ok((class, septet_zone::Record { name, rtype, ttl, rdata: expanded.into() }))
+}
+
 fn append_name(reader: &mut Reader, target: &mut Vec<u8>) -> Result<(), Refusal> {
-    let Ok(()) = ParsedName::parse_ref(reader)?.compose_canonical(target);
+    let (name, start) = (ParsedName::parse_ref(reader)?, target.len());
+    let Ok(()) = name.compose(target);
+    // No label's length is as high as the code of a letter.
+    target[start..].make_ascii_lowercase();
     Ok(())
 }
 

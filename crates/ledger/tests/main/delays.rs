@@ -43,21 +43,6 @@ fn a_table_is_refused_for_other_sites_or_in_place_of_one_that_was_not_shown() {
 }
 
 #[test]
-fn on_the_map_sydney_seldom_leads_until_another_is_benched() {
-    let mut log = Log::serving(1, 1);
-    let map: Delays = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    order(&mut log, Action::SetDelays(map.into())).unwrap();
-    log.open_refresh(4);
-    log.finish_resharing();
-    let turns = |log: &Log| (500..556).filter(|it| log.affairs().schedule.leader(*it) == 6).count();
-    assert_eq!(turns(&log), 1);
-    for leader in [1, 2, 3] {
-        log.append(|block| (block.leader, block.accusations) = (leader, [(5, 8)].into()));
-    }
-    assert_eq!((turns(&log) >= 8, log.affairs().schedule.out().count()), (true, 1));
-}
-
-#[test]
 fn a_second_founding_has_the_table_that_was_ordered_after_the_first() {
     let mut log = Log::serving(1, 1);
     let mut heir = log.successor();

@@ -110,8 +110,8 @@ fn an_update_applies_once_and_is_forgotten_only_when_it_has_expired() {
     log.idle(70_000);
     assert_eq!(
         log.state().books.len(),
-        books + 8,
-        "only the chain with its two links, one list of idle deletions, a replay floor, usage, the log of the brake and the pool stay"
+        books + 9,
+        "only the chain with its two links, one list of idle deletions, a replay floor, usage, the logs of deletions and redirections and the pool stay"
     );
 }
 

@@ -147,6 +147,21 @@ fn each_step_of_a_rollover_waits_for_the_caches() {
 }
 
 #[test]
+fn a_rollover_takes_the_batches_that_leaders_offer_and_goes_on_without_them() {
+    let mut log = Log::serving(1, 2_400);
+    let [_, new] = begin(&mut log, None);
+    let mut leaves = |sign_more| {
+        log.append(|block| block.sign_more = sign_more);
+        log.versions.last().unwrap().1.zone.len()
+    };
+    assert!((8..300).contains(&leaves(false)) && leaves(true) >= 2_048);
+    assert_eq!(states(&log), [Active, Signing]);
+    log.append(|block| block.sign_more = true);
+    assert_eq!(states(&log), [Active, Published]);
+    assert!(has_signed_all(&log, newest(&log), new));
+}
+
+#[test]
 fn rollovers_follow_each_other_and_a_retired_key_is_shared_no_more() {
     let mut log = Log::serving(2, 3);
     let wishes = [None, Some(Algorithm::P256), None, Some(Algorithm::Ed25519)];

@@ -83,6 +83,7 @@ fn samples(log: &Log) -> Vec<Action> {
         Action::SetRole { registrar: r1(), role: Role::Backend },
         Action::SetBrake { registrar: None, deletions: DeletionLimit::Off, quota: None },
         Action::RaiseSerial { above: 50 },
+        Action::LimitRedirections { registrar: None, limit: septet_ledger::RedirectionLimit::Off },
     ];
     verbs.map(|verb| names(verb, "d0")).chain(others).collect()
 }
@@ -146,6 +147,10 @@ fn undoing(log: &mut Log, action: &mut Action) -> Option<Vec<Action>> {
         Action::SetBrake { .. } => {
             Action::SetBrake { registrar: None, deletions: DeletionLimit::Standard, quota: None }
         }
+        Action::LimitRedirections { .. } => Action::LimitRedirections {
+            registrar: None,
+            limit: septet_ledger::RedirectionLimit::Alarm,
+        },
         Action::SetDelays(_) => first(Action::SetDelays(Delays::from_fn(7, |_, _| 20).into())),
         Action::SetSerialPeriod { .. } => Action::SetSerialPeriod { period_ms: SerialPeriod::OFF },
         Action::SetForeignKeys { .. } => {

@@ -90,8 +90,8 @@ fn from_level_8_it_does_not_repair_the_zone() {
     let mut log = Log::serving_at(Level::V8, 1, 100);
     raise(&mut log);
     let step = &log.versions.last().unwrap().1;
-    // Five of them are the salt and its blinds.
-    assert!(step.books.len() <= 4 + 5 && step.zone.len() <= 3, "{:?}", step.books.keys());
+    // Five of them are the salt and its blinds, and two put the seats in place of the turns.
+    assert!(step.books.len() <= 4 + 5 + 2 && step.zone.len() <= 3, "{:?}", step.books.keys());
 }
 
 fn with_hidden_host() -> Registry {

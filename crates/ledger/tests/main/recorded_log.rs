@@ -2,6 +2,7 @@
 //!
 //! If this fails, execution at an old level has changed. Keep the old rule in `src/legacy/`.
 
+use crate::parallel::execute_both_ways;
 use septet_ledger::{Block, Cluster, Executed, Finalized, Ledger, Level, State, Step};
 use septet_zone::trie::{Prefix, Subtree, Trie};
 use std::{collections::BTreeMap, process::Command, sync::Arc};
@@ -60,7 +61,10 @@ fn replay(commit: &str, folder: &str, sequel: Option<(&str, &str)>) -> State {
     let (mut ledger, mut steps) = (Ledger::new(cluster.clone(), &state), steps.iter());
     for block in Vec::from_iter(chain).into_iter().rev() {
         let finalized = Finalized::by_consensus(block.clone(), block.digest());
-        let Some(executed) = ledger.execute(&finalized, |_| None) else { continue };
+        let Some(executed) = execute_both_ways(&mut ledger, (&cluster.origin, &state), &finalized)
+        else {
+            continue;
+        };
         let step = steps.next().unwrap();
         let signatures = signatures(&state, &executed, step);
         let signed = state.assemble(&executed, &signatures).signed();
@@ -99,4 +103,16 @@ fn recorded_blocks_of_level_8_reach_the_recorded_roots() {
 fn so_do_those_in_which_an_order_raises_level_7_to_8() {
     let state = replay("b0f4b3d2", "rolling", Some(("304cc859", "raised-log")));
     assert_eq!(state.progress.level, Level::V8);
+}
+
+#[test]
+fn recorded_blocks_of_level_9_reach_the_recorded_roots() {
+    let state = replay("0.3.0", "stopped", None);
+    assert!(state.progress.level == Level(9) && state.affairs.keys.is_some());
+}
+
+#[test]
+fn so_do_those_in_which_the_sites_raise_level_8_to_9() {
+    let state = replay("304cc859", "stopped", Some(("0.3.0", "raised-log")));
+    assert_eq!(state.progress.level, Level(9));
 }

@@ -1,105 +1,128 @@
 //! Who leads, and in what order.
 
-use crate::execution::{add, exists};
-use septet_ledger::{Gravity, Site, testing::Log};
+use septet_ledger::{Delays, Site, Terms, operators::Action, testing::Log};
 
 const MINUTE_MS: u64 = 60_000;
 
-fn accuse(log: &mut Log, accusers: &[Site], site: Site, gravity: Gravity) {
-    for &leader in accusers {
-        log.append(|block| (block.leader, block.accusations) = (leader, [(site, gravity)].into()));
-    }
+fn start(term: u64) -> u64 {
+    term * Terms::STABLE.length + 1
+}
+
+fn seats(log: &Log) -> Vec<Site> {
+    (0..7).map(|term| log.affairs().schedule.leader(start(term))).collect()
 }
 
 fn out(log: &Log) -> Vec<Site> {
     log.affairs().schedule.out().collect()
 }
 
-fn leaders(log: &Log) -> Vec<Site> {
-    (1..=7).map(|view| log.affairs().schedule.leader(view)).collect()
+/// Finalizes the first block of `term`.
+fn begin(log: &mut Log, term: u64) {
+    log.append(|block| block.view = start(term));
 }
 
-fn assert_next_term(log: &mut Log, minutes: u64) {
-    accuse(log, &[1, 2, 3], 7, 8);
-    log.idle(minutes * MINUTE_MS - 100);
-    assert_eq!(out(log), [7], "it is back before {minutes} minutes are over");
-    log.idle(100);
-    assert!(out(log).is_empty(), "it is still out after {minutes} minutes");
+/// Finalizes a block with the uptime of `site`.
+fn hear(log: &mut Log, site: Site) {
+    log.post([log.uptime(site)]);
 }
 
-#[test]
-fn each_term_is_twice_the_last_up_to_a_limit_and_two_good_hours_pardon() {
-    let mut log = Log::serving(1, 3);
-    for minutes in [1, 2, 4, 8, 16, 32, 64, 64] {
-        assert_next_term(&mut log, minutes);
-    }
-    log.idle(119 * MINUTE_MS);
-    assert_next_term(&mut log, 64);
-    log.idle(120 * MINUTE_MS);
-    assert_next_term(&mut log, 1);
-}
-
-#[test]
-fn it_takes_three_accusers_and_only_a_graver_case_displaces_one_of_two() {
-    let mut log = Log::serving(1, 3);
-    accuse(&mut log, &[1, 2, 1, 2], 7, 5);
-    assert!(out(&log).is_empty());
-    accuse(&mut log, &[3], 7, 5);
-    accuse(&mut log, &[1, 2, 3], 6, 6);
-    accuse(&mut log, &[1, 2, 3], 5, 5);
-    assert_eq!(out(&log), [6, 7]);
-    accuse(&mut log, &[1, 2, 3], 5, 8);
-    assert_eq!(out(&log), [5, 6]);
-}
-
-/// The end of an epoch voids blocks, so a leader that could bring one about could delay updates.
-#[test]
-fn a_benched_leader_gets_a_substitute_after_two_laps_and_the_epoch_goes_on() {
-    let mut log = Log::serving(1, 3);
-    let epoch = log.state().progress.epoch;
-    accuse(&mut log, &[1, 2, 6], 4, 8);
-    let view = log.state().progress.height;
-    let turns_of_4 = |views: std::ops::Range<u64>| {
-        views.filter(|view| log.affairs().schedule.leader(*view) == 4).count()
-    };
-    assert_eq!([turns_of_4(view..view + 14), turns_of_4(view + 14..view + 99)], [2, 0]);
-    assert_eq!(log.state().progress.epoch, epoch);
-}
-
-#[test]
-fn a_new_incarnation_leads_late() {
-    let mut log = Log::serving(1, 3);
+fn hand_over(log: &mut Log) {
     log.open_refresh(4);
     log.finish_resharing();
-    assert!(leaders(&log)[5..].contains(&4), "{:?}", leaders(&log));
 }
 
-/// Site 1 was rebooted, and sites 4 and 5 feign that. So it takes site 6 or 7 to refute the step.
+fn on_the_map() -> Log {
+    let mut log = Log::serving(1, 1);
+    let map: Delays = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let order = log.mandate(Action::SetDelays(map.into()));
+    log.append(|block| block.mandates.push(order));
+    hand_over(&mut log);
+    log
+}
+
 #[test]
-fn benched_sites_lead_while_updates_wait_for_their_uptimes_to_refute_a_step() {
-    let mut log = Log::serving(1, 3);
-    let lead = |log: &mut Log, blocks, error_ms, rebooted: &[Site]| {
-        for _ in 0..blocks {
-            let leader = log.affairs().schedule.leader(log.blocks.len() as u64 + 1);
-            log.append(|block| {
-                (block.leader, block.boot_id) = (leader, rebooted.contains(&leader).into());
-                block.time_ms += error_ms;
-            });
-        }
+fn on_the_map_washington_is_the_chair_sydney_its_deputy_and_dallas_next() {
+    assert_eq!(seats(&on_the_map())[..3], [2, 6, 1]);
+}
+
+#[test]
+fn a_chair_that_has_failed_is_seated_last_until_its_time_on_the_bench_is_over() {
+    let mut log = on_the_map();
+    let epoch = log.state().progress.epoch;
+    begin(&mut log, 2);
+    assert_eq!((out(&log), log.state().progress.epoch), (vec![2], epoch));
+    hand_over(&mut log);
+    assert_eq!([seats(&log)[0], seats(&log)[6]], [1, 2]);
+    log.idle(MINUTE_MS);
+    hand_over(&mut log);
+    assert_eq!((out(&log), seats(&log)[6]), (vec![2], 2), "it may be dead");
+    hear(&mut log, 2);
+    hand_over(&mut log);
+    assert_eq!([seats(&log)[0], seats(&log)[6]], [2, 1]);
+}
+
+#[test]
+fn a_better_chair_that_is_off_the_bench_and_heard_takes_over_from_a_settled_one() {
+    let takes_over = |mut log: Log, views, idle_ms, is_heard: bool| {
+        let (best, epoch) = (seats(&log)[0], log.progress().epoch);
+        begin(&mut log, 2);
+        log.append(|block| block.view += views);
+        log.idle(idle_ms);
+        hear(&mut log, if is_heard { best } else { 3 });
+        assert_eq!(seats(&log)[0], best);
+        log.progress().epoch > epoch
     };
-    lead(&mut log, 14, 0, &[]);
-    accuse(&mut log, &[1, 2, 3], 6, 8);
-    accuse(&mut log, &[1, 2, 3], 7, 8);
-    lead(&mut log, 42, 0, &[]);
-    lead(&mut log, 2, 60 * MINUTE_MS, &[1, 4, 5]);
-    lead(&mut log, 28, 0, &[1, 4, 5]);
+    assert!(takes_over(on_the_map(), 600, MINUTE_MS, true));
+    assert!(!takes_over(on_the_map(), 590, MINUTE_MS, true));
+    assert!(!takes_over(on_the_map(), 600, MINUTE_MS - 100, true));
+    assert!(!takes_over(on_the_map(), 600, MINUTE_MS, false));
+    assert!(!takes_over(Log::serving(1, 3), 600, MINUTE_MS, true), "it is no better");
+}
 
-    let update = add(&log, "prompt");
-    log.append(|block| (block.leader, block.updates) = (2, vec![update]));
-    assert!(exists(&log, "prompt"), "updates wait for the end of a term");
+#[test]
+fn among_equals_the_chair_keeps_its_seat_and_a_deputy_that_ends_the_epoch_comes_late() {
+    let seats_after = |term| {
+        let mut log = Log::serving(1, 3);
+        begin(&mut log, term);
+        hand_over(&mut log);
+        seats(&log)
+    };
+    assert_eq!(seats_after(0), [7, 6, 5, 4, 3, 2, 1]);
+    assert_eq!(seats_after(1), [5, 4, 3, 2, 1, 6, 7]);
+    assert_eq!(seats_after(2), [5, 6, 4, 3, 2, 1, 7]);
+}
 
-    lead(&mut log, 42, 0, &[1, 4, 5]);
-    assert_eq!(out(&log), [6, 7]);
-    let view = log.blocks.len() as u64;
-    assert!((view..view + 7).all(|view| log.affairs().schedule.leader(view) < 6));
+#[test]
+fn each_time_on_the_bench_is_twice_the_last_up_to_a_limit_and_two_good_hours_pardon() {
+    let (mut log, mut laps) = (Log::serving(1, 3), (1..).map(|lap| 14 * lap));
+    let mut assert_next = |log: &mut Log, minutes: u64| {
+        let term = laps.next().unwrap();
+        [term, term + 1].into_iter().for_each(|term| begin(log, term));
+        log.idle(minutes * MINUTE_MS - 100);
+        hear(log, 7);
+        assert_eq!(out(log), [7], "it is back before {minutes} minutes are over");
+        log.idle(100);
+        hear(log, 7);
+        assert!(out(log).is_empty(), "it is still out after {minutes} minutes");
+    };
+    for minutes in [1, 2, 4, 8, 16, 32, 64, 64] {
+        assert_next(&mut log, minutes);
+    }
+    log.idle(119 * MINUTE_MS);
+    assert_next(&mut log, 64);
+    log.idle(120 * MINUTE_MS);
+    assert_next(&mut log, 1);
+}
+
+#[test]
+fn two_sites_are_benched_at_most_and_none_if_three_chairs_fail_in_a_row() {
+    let out_after = |terms: &[u64]| {
+        let mut log = Log::serving(1, 3);
+        terms.iter().for_each(|term| begin(&mut log, *term));
+        out(&log)
+    };
+    assert_eq!(out_after(&[4]), [5, 7]);
+    assert_eq!(out_after(&[2, 4, 6]), [3, 5]);
+    assert!(out_after(&[6]).is_empty());
+    assert!(out_after(&[2, 4, 14, 16, 18, 20, 22]).starts_with(&[5, 7]), "they have failed twice");
 }

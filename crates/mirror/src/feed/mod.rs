@@ -335,6 +335,7 @@ async fn send_first(
         budget.spend(ctx, PART_REQUEST_BYTES).await;
         message = match link::receive(receiver).await? {
             ToReplica::Part(at, digests) => fetch::part(version.snapshot.trie(), at, &digests),
+            ToReplica::Whole(at) => fetch::whole(version.snapshot.trie(), at),
             ToReplica::Ask(stamp) => return Ok(stamp),
             ToReplica::Secondaries(_)
             | ToReplica::Challenge(_)

@@ -94,7 +94,9 @@ impl<'a> Subscription<'a> {
                 ToReplica::WantSublease => {
                     self.feed.exposed.want_sublease(self.feed.node.meter.now())
                 }
-                ToReplica::Part(..) => bail!("it wants a part after its first ask"),
+                ToReplica::Part(..) | ToReplica::Whole(_) => {
+                    bail!("it wants a part after its first ask")
+                }
             }
         }
     }

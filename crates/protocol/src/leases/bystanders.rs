@@ -1,8 +1,8 @@
 //! Keeps hostile leaders in a row from holding queries up with an undecided block.
 //!
 //! A block's *bystanders* are all sites but its leader and the f - 1 leaders after it. Rule: a version
-//! counts as released early only once f + 1 of its bystanders have executed and fenced it. One of those is honest.
-//! So if the grants of *all* its bystanders have lower floors, nobody has published it.
+//! counts as released early only once an honest bystander has executed and fenced it. A bystander can vouch
+//! for that itself, and any other replica waits for the word of f + 1. So if the grants of *all* its bystanders have lower floors, nobody has published it.
 //!
 //! If those f leaders are all hostile, the bystanders are all honest, and say so within a round trip.
 //! Otherwise an honest leader comes soon enough to decide the block.

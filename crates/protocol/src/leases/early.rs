@@ -14,7 +14,7 @@
 //! | A block that it has only accepted counts for a receiver that knows that very block to be notarized | its leader may have sent others another |
 //! | A round stands only for blocks that the receiver has executed, up to one with its own finalization | a nullified block can still become final as an ancestor |
 //! | A fence ends only if its view is nullified and no fenced block descends from it, or if the executed log has passed it and is fenced itself | a nullification proves that the view gets no finalization |
-//! | No block is fenced early that changes the roster, its keys or the delays, nor any after it | the table relies on the ordinary fence of those |
+//! | No block is fenced early that changes the roster, a key of it or the delays, nor any after it. One may add a candidate | the table relies on the ordinary fence of those |
 //! | A grantor releases no round beyond its last vote to finalize | its [pledges](crate::outage) list such a block, also after a restart |
 //! | Nothing is fenced early while the fence of an NSEC3 record is deferred | a round stands for both heights of every earlier version |
 //! | A grant has the grantor's round as a floor, unless its holder has had a grant all along | every early release has named such a holder, and waits for it |

@@ -45,12 +45,14 @@ impl Fence {
         }
     }
 
-    /// Whether it leaves all that leases go by as it is `before`, and defers no fence.
+    /// Whether it leaves all that leases go by as it is `before`, and defers no fence. A ticket only
+    /// adds a key, which decides nothing until the roster or a move names its incarnation.
     pub(super) fn only_changes_records(&self, before: &Self) -> bool {
         let Self { roster, is_contended, moving, voting_keys, delays, height: _, is_next: _ } =
             self;
-        let terms = (&before.roster, &before.moving, &before.voting_keys, &before.delays);
-        (roster, moving, voting_keys, delays) == terms && !is_contended
+        (roster, moving, delays) == (&before.roster, &before.moving, &before.delays)
+            && before.voting_keys.iter().all(|(of, key)| voting_keys.get(of) == Some(key))
+            && !is_contended
     }
 
     /// For a version that this replica has not executed itself.

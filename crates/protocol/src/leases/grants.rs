@@ -136,14 +136,16 @@ pub struct Received {
     pub not_released: Assurance,
     /// The same for what it had executed and fenced.
     pub not_executed: Assurance,
+    /// The same for what it had fenced or released beyond the version that this replica has published.
+    pub not_ahead: Assurance,
 }
 
-/// A grantor's word that it had gone no further than this replica's fences when it was asked.
+/// A grantor's word that it had gone no further than this replica when it was asked.
 #[derive(Default)]
 pub struct Assurance {
     /// When the latest such grant was asked for.
     pub until: Duration,
-    /// By height: what `until` becomes once this replica has fenced that.
+    /// By height: what `until` becomes once this replica has reached that.
     unreached: BTreeMap<u64, Duration>,
 }
 
@@ -156,8 +158,8 @@ impl Assurance {
         *until = asked_at.max(*until);
     }
 
-    fn reach(&mut self, fenced: u64) {
-        let reached = self.unreached.extract_if(..=fenced, |_, _| true);
+    pub fn reach(&mut self, height: u64) {
+        let reached = self.unreached.extract_if(..=height, |_, _| true);
         self.until = reached.map(|(_, asked_at)| asked_at).fold(self.until, Ord::max);
     }
 }
@@ -196,7 +198,9 @@ impl Received {
         let given_at = asked_at + held * (100 - DRIFT_PERCENT) / 100;
         let (floor, round_trip) = (grant.floor, now.saturating_sub(asked_at + held));
         self.latest = Some(Latest { came_at: now, floor, round_trip });
-        self.not_released.add(grant.released.max(floor.records), asked_at.min(now));
+        for assurance in [&mut self.not_released, &mut self.not_ahead] {
+            assurance.add(grant.released.max(floor.records), asked_at.min(now));
+        }
         self.not_executed.add(floor.records, asked_at.min(now));
         // The lowest floors stay. A replica that trails would otherwise never reach any.
         if self.unreached.len() >= MAX_UNREACHED {

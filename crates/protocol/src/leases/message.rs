@@ -7,6 +7,10 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// The longest recent stall of the link from each site, by its number and in units of 8 ms.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RecentStalls(pub [u8; 10]);
+
 /// Each peer is sent one at every renewal, and one whenever the sender has fenced or released more.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Message {
@@ -28,8 +32,15 @@ pub struct Message {
     pub grant: Option<Grant>,
     /// The sender's disk is slow. That bears on no lease, only on the timeouts of views.
     pub disk_is_slow: bool,
-    /// Its last vote took longer than the slack. That too bears only on the timeouts.
-    pub votes_late: bool,
+    /// The sender has not begun to vote, so it cannot lead. That too bears only on timeouts.
+    pub is_starting: bool,
+    /// How long its last flush and that of its witness took together. That too bears only on timeouts.
+    pub flush_ms: u16,
+    /// The sites that the sender has lately found late, with a bit for each number. That bears only on
+    /// whether blocks are fenced early.
+    pub late: u16,
+    /// Those of the links to the sender. They bear only on timeouts.
+    pub stalls: RecentStalls,
     /// The grant's MACs, one under each voting key that the sender has.
     pub tags: Vec<Tag>,
 }

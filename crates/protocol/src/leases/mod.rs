@@ -47,7 +47,7 @@ pub use bystanders::Bystanders;
 pub use early::{Ballot, EarlyReport, Prospect, Reach, Tip};
 pub use fence::{Fence, MAX_ROSTER_AGE};
 pub use heights::Heights;
-pub use message::{ConditionalRelease, Grant, Message};
+pub use message::{ConditionalRelease, Grant, Message, RecentStalls};
 pub use sublease::SUBLEASE;
 pub use urgent::URGENT_ASK_PERIOD;
 
@@ -78,6 +78,10 @@ pub struct Leases {
     timing: Timing,
     /// See [`Self::stretch_by`].
     stretch: Duration,
+    /// See [`Self::report_late`].
+    late: u16,
+    /// See [`Self::allow_for_loss`].
+    is_lossy: bool,
     /// The newest.
     fence: Fence,
     /// The height of the first fence with its roster.
@@ -155,7 +159,7 @@ struct PeerState {
     conditional: Option<ConditionalRelease>,
     heard_at: Duration,
     disk_is_slow: bool,
-    votes_late: bool,
+    late: u16,
     given: Given,
     /// When its next urgent ask may be granted.
     urgent_at: Duration,
@@ -173,6 +177,8 @@ impl Leases {
             quorum,
             timing,
             stretch: Duration::ZERO,
+            late: 0,
+            is_lossy: false,
             in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
             named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
             roster_since: on_disk.height,
@@ -317,6 +323,7 @@ impl Leases {
     pub fn on_ballot(&mut self, ballot: Ballot, now: Duration) {
         if let Ballot::Failed { round, leader, next } = ballot {
             let until = now + self.timing.query_wait;
+            self.probation.renew(round);
             for site in next.into_iter().chain([leader]) {
                 self.probation.begin(Some(site), round, until);
             }
@@ -366,16 +373,34 @@ impl Leases {
         unreleased.max(unexecuted).max(self.unanimous_until())
     }
 
+    /// No version above `published` had been published anywhere by then. That height must never fall.
+    ///
+    /// Rule: after that time a quorum has said that it has fenced and released none. So a query that has
+    /// waited for its grants does not then wait for the versions that were fenced meanwhile.
+    ///
+    /// Rule: this holds only under the roster of `published`. A successor's grants say nothing of what its
+    /// predecessor has released.
+    pub fn current_until(&mut self, published: u64) -> Duration {
+        self.peers.values_mut().for_each(|peer| peer.received.not_ahead.reach(published));
+        match published >= self.roster_since {
+            true => self.said_by(self.quorum, |it| it.not_ahead.until),
+            false => Duration::ZERO,
+        }
+    }
+
     /// Rule: only the roster under which a version was executed attests to it, since holders ask that.
     fn note_attestations(&mut self) {
+        let is_in_force = self.is_in_force();
         let is_attested = |version, bystanders: Bystanders| {
             let in_force = self.fence.roster.iter().filter_map(|it| self.peers.get(it));
             // One that has given its leases back says that it has fenced everything.
             let has_executed = |peer: &&PeerState| {
                 bystanders.have(peer.site) && (version..u64::MAX).contains(&peer.report.1.records)
             };
+            let is_own_word_enough = is_in_force && bystanders.have(self.me.site);
             (self.roster_since + 1..=self.fence.height).contains(&version)
-                && in_force.filter(has_executed).count() >= self.quorum.div_ceil(2)
+                && (is_own_word_enough
+                    || in_force.filter(has_executed).count() >= self.quorum.div_ceil(2))
         };
         self.early.attestations.advance(self.agreed.records, is_attested);
     }
@@ -390,6 +415,19 @@ impl Leases {
     /// promise for the length that it has said, so this bears on safety only by its limit.
     pub fn stretch_by(&mut self, stretch: Duration) {
         self.stretch = stretch.min(MAX_STRETCH);
+    }
+
+    /// While links are lossy, a lease between far sites outlasts the two round trips for which a lost
+    /// packet stalls their link, within the same limit. Otherwise most queries would wait for a grant.
+    pub fn allow_for_loss(&mut self, is_lossy: bool) {
+        self.is_lossy = is_lossy;
+    }
+
+    /// What is added to a lease between this site and `peer`, and to the time for a fence.
+    fn stretch_to(&self, peer: Site) -> Duration {
+        let round_trip = self.timing.delays.round_trip(self.me.site, peer);
+        let is_stalling = self.is_lossy && round_trip > self.timing.slack;
+        (self.stretch + 2 * round_trip * u32::from(is_stalling)).min(MAX_STRETCH)
     }
 
     /// Queries are answered from the version at `height`, so that its fences hold none up.
@@ -432,6 +470,7 @@ impl Leases {
     }
 
     fn grant(&mut self, to: &Identity, now: Duration) -> Option<Grant> {
+        let stretch = self.stretch_to(self.peers.get(to)?.site);
         let peer = self.peers.get_mut(to).filter(|_| self.is_granting)?;
         let lease = self.timing.lease(self.me.site, peer.site);
         if !peer.given.is_wanted(lease, now) {
@@ -439,11 +478,11 @@ impl Leases {
         }
         // What its earlier runs hold up counts too.
         let fenced = peer.given.limit().into_iter().fold(peer.report.1, Heights::lower);
-        let allowance = self.timing.fence_allowance(self.me.site, peer.site) + self.stretch;
+        let allowance = self.timing.fence_allowance(self.me.site, peer.site) + stretch;
         peer.lateness.count_renewal(self.quorum_fences.is_overdue(fenced, allowance, now));
         let is_on_probation = self.probation.has(peer.site, 2 * self.timing.delay, now);
         let is_trusted = !(is_on_probation || peer.lateness.is_excessive());
-        let length = if is_trusted { lease + self.stretch } else { Duration::ZERO };
+        let length = if is_trusted { lease + stretch } else { Duration::ZERO };
         // A near holder's lease is short, and would end before far sites' signature shares came.
         let patience = self.timing.longest_lease().saturating_sub(lease);
         let nsec3 = self.deferred.due(self.fence.height, patience, now);
@@ -458,18 +497,18 @@ impl Leases {
             let lateness = others.map(|other| other.lateness).max().unwrap_or_default();
             self.peers.insert(from.identity, PeerState { lateness, ..PeerState::default() });
         }
+        let longest = self.timing.lease(self.me.site, from.site) + self.stretch_to(from.site);
         let peer = self.peers.entry(from.identity).or_default();
         (peer.site, peer.heard_at) = (from.site, now);
         peer.released = peer.released.higher(message.released);
         (peer.report, peer.round) = ((message.run, message.fenced), message.early.round);
         peer.acceptances.note(message.run, message.early);
-        (peer.disk_is_slow, peer.votes_late) = (message.disk_is_slow, message.votes_late);
+        (peer.disk_is_slow, peer.late) = (message.disk_is_slow, message.late);
         peer.given.hear(&message, self.early.released().height, now);
         if message.conditional.is_some() {
             peer.conditional = message.conditional;
         }
         if let Some(grant) = message.grant.filter(|grant| grant.to == self.run) {
-            let longest = self.timing.lease(self.me.site, from.site) + self.stretch;
             peer.received.add(grant, longest, now);
         }
         if message.is_urgent {
@@ -510,7 +549,7 @@ impl Leases {
         }
         let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
         let fenced = Heights::kth_greatest(in_force.map(|peer| peer.report.1), self.quorum);
-        let longest_allowance = self.timing.longest_lease() + self.stretch;
+        let longest_allowance = self.timing.longest_lease() + MAX_STRETCH;
         self.quorum_fences.note(fenced.lower(self.fenced()), longest_allowance, now);
         self.partition.observe(self.lease_until, now);
         self.tell_news(now);
@@ -653,7 +692,8 @@ impl Leases {
         self.grantors_by(|it| it.term().until)
     }
 
-    fn is_in_force(&self) -> bool {
+    /// Whether the roster of its newest fence names this incarnation.
+    pub fn is_in_force(&self) -> bool {
         self.fence.roster.contains(&self.me.identity)
     }
 
@@ -735,10 +775,25 @@ impl Leases {
         })
     }
 
-    /// The other sites in force that say that their votes are late.
-    pub fn late_voters(&self) -> Vec<Site> {
+    /// Those of them that are slow, or whose link has stalled for longer than the slack.
+    pub fn late_peers(&self, now: Duration) -> impl Iterator<Item = Site> {
         let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
-        in_force.filter(|peer| peer.votes_late).map(|peer| peer.site).collect()
+        let patience = self.timing.renewal + self.timing.slack;
+        let is_stalled =
+            move |peer: &&PeerState| peer.site != self.me.site && peer.heard_at + patience < now;
+        let slow = self.paces(now).filter_map(|(site, is_slow)| is_slow.then_some(site));
+        slow.chain(in_force.filter(is_stalled).map(|peer| peer.site))
+    }
+
+    /// From now on its messages have this for [`Message::late`].
+    pub fn report_late(&mut self, late: u16) {
+        self.late = late;
+    }
+
+    /// The other sites in force that are heard, each with its [`Message::late`].
+    pub fn reports_of_lateness(&self) -> impl Iterator<Item = (Site, u16)> {
+        let in_force = self.fence.roster.iter().filter_map(|identity| self.peers.get(identity));
+        in_force.filter(|peer| peer.site != self.me.site).map(|peer| (peer.site, peer.late))
     }
 
     /// What a quorum has released.
@@ -798,7 +853,8 @@ impl Leases {
 
     fn status(&self) -> Message {
         let (fenced, early) = self.subleases.reportable().unwrap_or(self.full_report());
-        Message { run: self.run, fenced, early, released: self.released, ..Message::default() }
+        let Self { run, released, late, .. } = *self;
+        Message { run, fenced, early, released, late, ..Message::default() }
     }
 }
 

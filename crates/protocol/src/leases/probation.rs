@@ -5,6 +5,9 @@
 //! the views that replace its own. If it is honest, its queries wait for a round trip until the next
 //! block is final. None of this bears on what is safe.
 //!
+//! A hostile chair's empty blocks would free the one before it. So a further failure renews each probation
+//! whose time is not up.
+//!
 //! If a leader has left a block undecided that this replica has released early, queries wait for that
 //! block, and any site may be the leader's accomplice. So all are on probation until it is decided.
 
@@ -25,6 +28,12 @@ pub struct Probation {
 impl Probation {
     pub fn begin(&mut self, site: Option<Site>, failed: Round, until: Duration) {
         self.sites.insert(site, (failed, until));
+    }
+
+    /// Those who have failed just before `failed` are on probation for that too.
+    pub fn renew(&mut self, failed: Round) {
+        let sites = self.sites.iter_mut().filter(|(site, _)| site.is_some());
+        sites.for_each(|(_, (round, _))| *round = failed.max(*round));
     }
 
     /// Later grants have that block's version as their floor, so they cannot hold it up.

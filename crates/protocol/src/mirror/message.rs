@@ -47,6 +47,8 @@ pub enum ToReplica {
     RateLimited(u32),
     /// Offer [subleases](crate::leases::SUBLEASE) for the next seconds.
     WantSublease,
+    /// As `Part`, where the mirror has nothing. The reply may be larger, and is packed.
+    Whole(Prefix),
 }
 
 /// From a replica.
@@ -143,6 +145,8 @@ pub struct Cover {
     pub pledged: Stamp,
     /// The last that is [spared](Undecided::spared_until) the early fences.
     pub spared: Stamp,
+    /// The last for which the view's newest version is [current](View::current_until).
+    pub current: Stamp,
 }
 
 /// A [`View`] without its times, and with names in place of its versions.
@@ -177,7 +181,7 @@ impl Outlook {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
             is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
             undecided, lease_until: _, granted_until: _, granted_since: _,
-            clocked: _, offers_sublease: _,
+            current_until: _, clocked: _, offers_sublease: _,
         } = view.clone();
         let (mut named, mut sets) = (Versions::default(), Sets::default());
         let outlook = Self {

@@ -166,8 +166,8 @@ impl Session {
     /// Rule: a view covers no query that arrived after the last ask left. Only a mirror that can rule out a
     /// pause goes by its grant as well.
     fn take_cover(&mut self, cover: Cover) -> Result<(), Breach> {
-        let Cover { asked, leased, sublease_us, pledged, spared } = cover;
-        if asked.max(leased).max(pledged).max(spared) > self.asked {
+        let Cover { asked, leased, sublease_us, pledged, spared, current } = cover;
+        if asked.max(leased).max(pledged).max(spared).max(current) > self.asked {
             return Err(Breach::Unasked);
         }
         let mut view = self.next.take().or(self.view.take()).ok_or(Breach::OutOfTurn)?;
@@ -176,6 +176,7 @@ impl Session {
         (view.granted_since, view.granted_until) = (view.lease_until, view.lease_until + sublease);
         view.outage.iter_mut().for_each(|outage| outage.until = pledged.covers_until());
         view.undecided.iter_mut().for_each(|it| it.spared_until = spared.covers_until());
+        view.current_until = current.covers_until();
         self.open.retain(|it| *it > asked);
         (self.view, self.cover) = (Some(view), cover);
         Ok(())

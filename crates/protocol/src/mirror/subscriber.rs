@@ -110,6 +110,7 @@ impl Subscriber {
             sublease_us: self.sublease(view).as_micros() as u32,
             pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),
             spared: view.undecided.map(|it| self.last_ask_by(it.spared_until)).unwrap_or_default(),
+            current: self.last_ask_by(view.current_until),
         };
         let before = std::mem::replace(&mut self.outlook, outlook.clone());
         let new_sets = sets.since(&self.sets).inspect(|_| self.sets = sets.clone());

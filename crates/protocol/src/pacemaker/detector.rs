@@ -1,20 +1,19 @@
 //! The failure detector: what heartbeats show of each site, and when a site has recovered.
 //!
-//! While an honest site is absent or slow, hostile ones can make every view fail. Nobody can tell
-//! that from a slow cluster, so the back-off and the throttle both grow. Only the site's recovery
+//! While an honest site is absent or slow, hostile ones can make every term fail. Nobody can tell
+//! that from a slow cluster, so the back-off grows. Only the site's recovery
 //! shows that they are no longer needed, and a hostile site can feign one.
 //!
 //! **Rule:** a site has returned when it is heard again, when it is no longer too far behind to
-//! execute blocks, and when it votes after a lap of views without a vote.
+//! execute blocks, and when it votes after a lap of terms without a vote.
 //!
 //! **Rule:** a slowness has ended when a site that was slow for a while has been well for a while,
-//! and so has a quorum. A view cannot show that, if its leader is hostile or has died.
+//! and so has a quorum. A term cannot show that, if its leader is hostile or has died.
 //!
 //! **Rule:** each of those counts a few times for a site from one finalization to the next. So
 //! hostile sites can take the timeouts back only so often, and cannot use up an honest site's count.
 
 use super::faults_of;
-use crate::timing::PAUSES_END_AFTER_RETURN;
 use septet_ledger::Site;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,7 +24,7 @@ const CATCHING_UP: Duration = Duration::from_secs(5);
 const WELL_FOR: Duration = Duration::from_millis(300);
 /// A shorter slowness has not made timeouts long. It may be a glimpse of one that goes on.
 const SLOW_FOR: Duration = Duration::from_millis(900);
-/// The view that a slowness has spoilt may end only after it, and lengthen the timeouts then.
+/// The term that a slowness has spoilt may end only after it, and lengthen the timeouts then.
 const NEWS_FOR: Duration = Duration::from_secs(1);
 
 /// What has been found beside the views. Heartbeats are the messages that renew leases.
@@ -40,19 +39,8 @@ pub enum Report {
     },
     /// The peers that have been heard, each with whether its disk or its round trip is slow.
     Paces(Vec<(Site, bool)>),
-    /// The peers that say that their own votes are late, or say nothing.
-    LateVoters(Vec<Site>),
     /// Whether the last probe of this replica's disk was slow, or the present one is.
     OwnDiskIsSlow(bool),
-}
-
-/// Why a site is not counted on.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Suspicion {
-    /// Nothing has come from it for longer than a lost packet explains.
-    Silent,
-    /// Its certificates trail this replica's by over a round trip, or it says that it votes late.
-    Lagging,
 }
 
 /// What is known of the sites, in all epochs.
@@ -61,8 +49,6 @@ pub struct FailureDetector {
     faults: usize,
     sites: BTreeMap<Site, Standing>,
     has_listened: bool,
-    late_voters: Vec<Site>,
-    own_late_votes: usize,
     own_disk_is_slow: bool,
     has_return: bool,
     slowness_ended_until: Duration,
@@ -77,7 +63,7 @@ struct Standing {
     /// When it was first and last slow, unless it has since been found well.
     slow: Option<(Duration, Duration)>,
     /// Those that have counted since ordering last kept up.
-    returns: Vec<Duration>,
+    returns: usize,
     slownesses: usize,
 }
 
@@ -88,8 +74,6 @@ impl FailureDetector {
             faults: faults_of(sites),
             sites: (1..=sites as Site).map(|site| (site, Standing::default())).collect(),
             has_listened: false,
-            late_voters: Vec::new(),
-            own_late_votes: 0,
             own_disk_is_slow: false,
             has_return: false,
             slowness_ended_until: Duration::ZERO,
@@ -101,15 +85,6 @@ impl FailureDetector {
         self.sites.get(&site).is_some_and(|it| it.is_silent || it.is_behind)
     }
 
-    /// Whether this replica's heartbeats are to say that its votes take longer than the slack. Such a
-    /// leader proposes just too late, and seldom trails by enough to show.
-    ///
-    /// Rule: that takes f + 1 late votes in a row. One of those was for an honest leader's block, so
-    /// hostile leaders cannot cause it with large ones.
-    pub fn own_votes_are_late(&self) -> bool {
-        self.own_late_votes > self.faults
-    }
-
     /// Whether this replica's heartbeats are to say that its disk is slow.
     pub fn own_disk_is_slow(&self) -> bool {
         self.own_disk_is_slow
@@ -119,7 +94,6 @@ impl FailureDetector {
         match report {
             Report::Absent { silent, behind } => self.note_absent(&silent, &behind, now),
             Report::Paces(peers) => self.note_paces(peers, now),
-            Report::LateVoters(peers) => self.late_voters = peers,
             Report::OwnDiskIsSlow(is_slow) => self.own_disk_is_slow = is_slow,
         }
     }
@@ -133,7 +107,7 @@ impl FailureDetector {
                 let was_heard = it.silent_at.is_some() || (has_listened && !was_silent);
                 it.silent_at = was_heard.then_some(now);
             } else if was_silent || (was_behind && !it.is_behind) {
-                self.has_return |= it.count_return(now);
+                self.has_return |= it.count_return();
             }
         }
     }
@@ -163,13 +137,9 @@ impl FailureDetector {
         }
     }
 
-    pub(super) fn note_own_vote(&mut self, is_late: bool) {
-        self.own_late_votes = if is_late { self.own_late_votes + 1 } else { 0 };
-    }
-
     /// `site` has voted again.
-    pub(super) fn note_return(&mut self, site: Site, now: Duration) {
-        self.has_return |= self.sites.get_mut(&site).is_some_and(|it| it.count_return(now));
+    pub(super) fn note_return(&mut self, site: Site) {
+        self.has_return |= self.sites.get_mut(&site).is_some_and(|it| it.count_return());
     }
 
     /// A recent view has been finalized.
@@ -177,13 +147,6 @@ impl FailureDetector {
         for it in self.sites.values_mut() {
             (it.returns, it.slownesses) = Default::default();
         }
-    }
-
-    /// Rule: a site's word that it votes late counts only while at most f sites are late or silent.
-    /// More mean that the whole cluster is slow, which the back-off is for.
-    pub(super) fn votes_late(&self, site: Site) -> bool {
-        self.late_voters.contains(&site)
-            && self.late_voters.len() + usize::from(self.own_votes_are_late()) <= self.faults
     }
 
     /// Whether `site` has just been silent. It soon passes certificates on, but votes only when it has caught up.
@@ -199,20 +162,12 @@ impl FailureDetector {
     pub(super) fn has_slowness_ended(&self, now: Duration) -> bool {
         now < self.slowness_ended_until
     }
-
-    /// Whether a pause that began at `began` is over by `now`.
-    pub(super) fn ends_pause(&self, began: Duration, now: Duration) -> bool {
-        let returns = self.sites.values().flat_map(|it| &it.returns);
-        let mut ends = returns.flat_map(|at| PAUSES_END_AFTER_RETURN.map(|after| *at + after));
-        ends.any(|end| began < end && end <= now)
-    }
 }
 
 impl Standing {
-    fn count_return(&mut self, now: Duration) -> bool {
-        let counts = self.returns.len() < MAX_RECOVERIES;
-        self.returns.extend(counts.then_some(now));
-        counts
+    fn count_return(&mut self) -> bool {
+        self.returns += 1;
+        self.returns <= MAX_RECOVERIES
     }
 }
 
@@ -250,14 +205,6 @@ mod tests {
         assert!(returns(detector, 2, 1_000));
         detector.note_progress();
         assert!(returns(detector, 6, 1_001));
-    }
-
-    #[test]
-    fn a_return_ends_two_pauses() {
-        let (detector, s) = (&mut detector(), Duration::from_secs);
-        returns(detector, 2, 100);
-        let end = |began| (began..1_000).find(|now| detector.ends_pause(s(began), s(*now)));
-        assert_eq!([10, 103, 107].map(end), [Some(101), Some(105), None]);
     }
 
     /// Whether a slowness ends in a second in which all sites up to `heard` are heard.

@@ -29,7 +29,10 @@ impl Contention {
     /// The ranges only ever get narrower, or a zone whose size swings would keep filling the buckets.
     pub fn fit(&mut self, names: usize) {
         let ranges = names.next_power_of_two().min(MAX_RANGES);
-        if ranges > self.full_at_s.len() {
+        if ranges == 2 * self.full_at_s.len() {
+            // A zone that grows gives a place that keeps changing no new burst.
+            self.full_at_s = self.full_at_s.iter().flat_map(|at_s| [*at_s; 2]).collect();
+        } else if ranges > self.full_at_s.len() {
             self.full_at_s = vec![0; ranges];
         }
     }
@@ -72,6 +75,15 @@ mod tests {
         names.sort_unstable();
         let facts = names.into_iter().flat_map(|key| [Fact::Records(key), Fact::Nsec3(key)]);
         contention.note(&Vec::from_iter(facts), at)
+    }
+
+    #[test]
+    fn a_place_stays_contended_when_the_zone_doubles() {
+        let mut contention = in_zone_of(512);
+        let add = |it: &mut Contention| adds(it, vec![[0x77; 20]], Duration::ZERO);
+        assert_eq!([(); 5].map(|()| add(&mut contention)), [false, false, false, false, true]);
+        contention.fit(513);
+        assert!(add(&mut contention));
     }
 
     #[test]

@@ -19,10 +19,13 @@ use std::{collections::VecDeque, time::Duration};
 
 const MAX_TIMED: usize = 256;
 
-/// By how much sooner a message from `site` reaches all others than one from the remotest site does.
-pub fn head_start(delays: &Delays, site: Site, others: impl Iterator<Item = Site>) -> Duration {
-    let reach = others.map(|other| delays.one_way(site, other)).max();
-    reach.map_or(Duration::ZERO, |reach| delays.longest().saturating_sub(reach))
+/// By how much later `site` can fence a block of `leader`, so that none of all `sites` releases it later.
+pub fn head_start(delays: &Delays, (site, leader): (Site, Site), sites: Site) -> Duration {
+    let finalized = delays.finalized_after(leader, sites);
+    let (released, own) =
+        (delays.heard_from(sites.into(), &finalized), finalized[usize::from(site - 1)]);
+    let spare = released.into_iter().zip(1..).map(|(at, to)| at - own - delays.one_way(site, to));
+    spare.min().unwrap_or_default()
 }
 
 pub struct FenceQueue<T> {
@@ -113,14 +116,14 @@ mod tests {
     #[test]
     fn a_central_site_puts_a_tick_off_by_its_head_start() {
         let delays = Delays::from_fn(4, |from, to| if from.min(to) == 1 { 100 } else { 300 });
-        assert_eq!(head_start(&delays, 4, 1..=3), Duration::ZERO);
+        assert_eq!(head_start(&delays, (4, 1), 4), Duration::ZERO);
         let mut queue = FenceQueue::new(Duration::from_secs(2));
-        queue.tick_delay = head_start(&delays, 1, 2..=4);
+        queue.tick_delay = head_start(&delays, (1, 1), 4);
         for (height, serial) in [(1, 7), (2, 7), (3, 8), (4, 8)] {
             let facts = vec![septet_zone::Fact::Records([0; 20])];
             queue.push(height, (), Some((facts, serial)), Duration::ZERO);
         }
-        let fenced = [0, 99, 100].map(|ms| queue.take_due(0, 0, Duration::from_millis(ms)).len());
+        let fenced = [0, 149, 150].map(|ms| queue.take_due(0, 0, Duration::from_millis(ms)).len());
         assert_eq!(fenced, [2, 0, 2]);
     }
 }

@@ -146,8 +146,12 @@ pub struct Publication {
     spared: Covered,
     common: CommonFacts,
     promptness: Promptness,
-    /// Whether hostile leaders can leave a block undecided for no longer than usual.
-    is_ordering_prompt: bool,
+    /// What that has last found.
+    are_sites_prompt: bool,
+    /// From when it has links to all sites, or has waited long enough for those beyond a quorum.
+    linked_at: Duration,
+    /// Hostile leaders can leave a block undecided for longer than usual.
+    is_ordering_slow: bool,
     queue: FenceQueue<(Fence, Option<Change>)>,
     fenced: FencedVersions,
     contention: Contention,
@@ -177,7 +181,9 @@ impl Publication {
             undecided: UndecidedFences::default(),
             spared: Covered::default(),
             promptness: Promptness::default(),
-            is_ordering_prompt: false,
+            are_sites_prompt: false,
+            linked_at: Duration::MAX,
+            is_ordering_slow: false,
             queue: FenceQueue::new(timing.backlog),
             fenced: FencedVersions::default(),
             contention: Contention::new(timing),
@@ -224,8 +230,8 @@ impl Publication {
             Event::Stored(version) => self.on_stored(version),
             Event::Progressed(progress) => self.on_progress(progress, now),
             Event::Renewal { linked, is_saturated, is_ordering_slow } => {
-                let steady = 1 + self.promptness.observe(self.leases.paces(now), now);
-                self.is_ordering_prompt = steady >= self.cluster.quorum() && !is_ordering_slow;
+                self.is_ordering_slow = is_ordering_slow;
+                self.judge_promptness(now);
                 self.queue.patience =
                     if is_saturated { Duration::ZERO } else { self.leases.timing().backlog };
                 self.leases.renew(linked, now);
@@ -235,6 +241,35 @@ impl Publication {
             Event::Paused => self.may_be_paused = true,
             Event::Stretched(stretch) => self.leases.stretch_by(stretch),
         }
+    }
+
+    fn judge_promptness(&mut self, now: Duration) {
+        let (leases, sites) = (&mut self.leases, self.cluster.group.sites());
+        // The first signing takes all cores, and says nothing of the links.
+        let late = leases.late_peers(now).filter(|_| self.view.exposed.is_some());
+        let late = self.promptness.observe(late, now);
+        leases.report_late(late);
+        let reports = Vec::from_iter(leases.reports_of_lateness().chain([(leases.site(), late)]));
+        let is_unheard = |site: &_| reports.iter().all(|(by, _)| by != site);
+        let unheard = promptness::set_of(sites.filter(is_unheard));
+        let spare = self.cluster.faults().checked_sub(unheard.count_ones() as usize);
+        if spare.is_some() {
+            let patience = if unheard == 0 { Duration::ZERO } else { leases.timing().retry };
+            self.linked_at = self.linked_at.min(now + patience);
+        }
+        let left = spare.map(|it| promptness::unexplained(&reports, unheard, it));
+        let too_many = (self.cluster.quorum() - 1) / if self.are_sites_prompt { 1 } else { 2 };
+        let are_prompt = left.is_some_and(|left| left < too_many);
+        let were_prompt = std::mem::replace(&mut self.are_sites_prompt, are_prompt);
+        if were_prompt != are_prompt && leases.timing().fences_early() {
+            match are_prompt {
+                true => tracing::info!("blocks are fenced early"),
+                false => {
+                    tracing::info!("blocks are not fenced early, since too many links are late")
+                }
+            }
+        }
+        leases.allow_for_loss(!are_prompt);
     }
 
     fn on_rehearsed(&mut self, mut prospect: Prospect, touched: Touched, now: Duration) {
@@ -260,12 +295,13 @@ impl Publication {
     }
 
     fn on_stored(&mut self, version: Arc<Version>) {
-        let sites = self.cluster.genesis.sites.iter().map(|site| site.id);
-        let me = self.leases.site();
-        self.queue.tick_delay = match version.state().serial_period().is_off() {
-            true => Duration::ZERO,
-            false => head_start(&self.leases.timing().delays, me, sites.filter(|it| *it != me)),
-        };
+        let (me, sites, state) =
+            (self.leases.site(), self.cluster.genesis.sites.len(), version.state());
+        let seats =
+            state.affairs.schedule.chair_and_deputy().filter(|_| !state.serial_period().is_off());
+        self.queue.tick_delay = seats.map_or(Duration::ZERO, |[chair, _]| {
+            head_start(&self.leases.timing().delays, (me, chair), sites as u8)
+        });
         self.contention.fit(version.state().zone.len());
         let served = served(&self.cluster, &version);
         self.stored.truncate(MAX_UNEXPOSED - 1);
@@ -284,8 +320,9 @@ impl Publication {
             leases.fence(fence, now);
         }
         leases.set_haste(match leases.timing() {
-            timing if !timing.fences_early() || self.queue.is_backed_up(now) => Haste::None,
-            timing if timing.releases_early() && self.is_ordering_prompt => Haste::Release,
+            timing if !timing.fences_early() => Haste::None,
+            _ if !self.are_sites_prompt || self.queue.is_backed_up(now) => Haste::None,
+            timing if timing.releases_early() && !self.is_ordering_slow => Haste::Release,
             _ => Haste::Fence,
         });
         if progress.is_alone {
@@ -294,7 +331,8 @@ impl Publication {
         if progress.is_start_confirmed {
             leases.on_start_confirmed();
         }
-        if progress.keeps_up {
+        // A site that does not hear a candidate yet would wait for its fences in vain.
+        if progress.keeps_up && (leases.is_in_force() || self.linked_at <= now) {
             leases.begin_asking();
         }
         if progress.is_surrendering {
@@ -396,6 +434,9 @@ impl Publication {
     fn set_terms(&mut self, circumstances: Circumstances, now: Duration) {
         let Circumstances { withholds_versions, is_roster_old, is_in_force, .. } = circumstances;
         let Self { view, leases, stall, .. } = self;
+        let published = view.newest().map_or(0, |it| it.height());
+        let current_until = leases.current_until(published);
+        view.current_until = if view.fenced > published { current_until } else { Duration::ZERO };
         let (timing, query_wait) = (leases.timing(), leases.query_wait());
         let newest = self.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
         view.connecting = timing.connecting;
@@ -440,7 +481,7 @@ fn gist(view: &View) -> impl PartialEq + use<> {
         view.lease_until,
         view.granted_until,
         (view.granted_since, view.offers_sublease),
-        view.undecided,
+        (view.undecided, view.current_until),
         view.wait_limit,
         view.cut_off,
         view.is_catching_up,

@@ -1,9 +1,10 @@
 //! What replicas send over their authenticated links.
 
+use super::Round;
 use crate::ids::Run;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use septet_ledger::{Block, Notice, Site};
+use septet_ledger::{Block, Notice, Site, operators::Mandate};
 use septet_threshold::Packet;
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, sync::Arc};
@@ -39,7 +40,8 @@ impl Lane {
     /// No honest replica sends a longer message.
     pub const fn max_bytes(self) -> usize {
         match self {
-            Self::Votes | Self::Leases => 1 << 10,
+            Self::Votes => 1 << 10,
+            Self::Leases => 2 << 10,
             Self::Certificates | Self::Repairs => 8 << 10,
             Self::Blocks => Block::MAX_BYTES + 1024,
             Self::Gossip => Block::MAX_NOTICE_BYTES + 1024,
@@ -61,7 +63,7 @@ pub enum BlockMessage {
     Block(Arc<Block>),
     /// Asks for the block with this digest, and for so many of its ancestors.
     Want(Hash, u8),
-    /// They go ahead of the block that was wanted, and in one message, as a lane drops a long burst.
+    /// They go ahead of the block that was wanted, and in one message, as a lane holds a long burst up.
     Ancestors(Vec<Arc<Block>>),
     /// From a leader, ahead of a large block.
     Outline(Arc<Outline>),
@@ -78,7 +80,7 @@ pub struct Outline {
     pub updates: Vec<Hash>,
 }
 
-/// What a replica passes on, so that the next leader has it.
+/// What a replica passes on, so that the leader has it.
 #[derive(BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum Gossip {
@@ -88,6 +90,11 @@ pub enum Gossip {
     Date(DateReport),
     /// A [`Statement::Uptime`](septet_ledger::Statement::Uptime) of its sender.
     Uptime(Box<Notice>),
+    /// Another site's hello, for the leader.
+    HelloOf(Site, Run),
+    Mandate(Box<Mandate>),
+    /// The sender finds fault with the leader of the term that begins in this epoch and view.
+    Complaint(Round),
 }
 
 /// The date that a site would propose, and those that it would vote for.

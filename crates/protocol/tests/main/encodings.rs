@@ -96,12 +96,15 @@ fn lease_messages_are_pinned() {
         is_urgent: true,
         grant: None,
         disk_is_slow: true,
-        votes_late: false,
+        is_starting: false,
+        flush_ms: 3,
+        late: 6,
+        stalls: septet_protocol::leases::RecentStalls([9; 10]),
         tags: vec![[8; 32]],
     };
     pin(
         message,
         "5*16 11:8 10:8 21:8 20:8 1:8 5:8 1 1:8 6:8 7*32 \
-         1 31:8 30:8 1:8 4:8 1:4 2*32 3*16 1 4:8 1 0 1 0 1:4 8*32",
+         1 31:8 30:8 1:8 4:8 1:4 2*32 3*16 1 4:8 1 0 1 0 3 0 6 0 9*10 1:4 8*32",
     );
 }

@@ -57,6 +57,8 @@ enum Mutant {
     NoNsec3Floor,
     DeferredIsReportedFenced,
     ConditionIncludesDeferred,
+    CurrentIgnoresTheNextVersion,
+    CurrentGoesByTheLease,
     Early(early::Mutant),
 }
 
@@ -137,6 +139,8 @@ struct World {
     early_versions: u64,
     /// Times that a query was spared an early fence.
     spared_answers: u64,
+    /// Answers that passed a fence, since their grants showed that nothing newer was published.
+    current_answers: u64,
 }
 
 type Replicas = [Option<Replica>; PLACES];
@@ -166,6 +170,7 @@ impl World {
             early_releases: 0,
             early_versions: 0,
             spared_answers: 0,
+            current_answers: 0,
         };
         let mut replicas = Replicas::default();
         for (place, site) in replicas.iter_mut().zip(1..=HONEST as u8) {
@@ -483,6 +488,11 @@ impl World {
     fn answer(&mut self, replica: &mut Replica) {
         let (lease_until, nsec3) = (replica.leases.lease_until(), replica.leases.fenced().nsec3);
         let (early, spared_until) = (self.early_fences(replica), replica.leases.spared_until());
+        let published = replica.exposed + u64::from(self.is(Mutant::CurrentIgnoresTheNextVersion));
+        let mut current_until = replica.leases.current_until(published);
+        if self.is(Mutant::CurrentGoesByTheLease) {
+            current_until += self.timing.longest_lease();
+        }
         replica.waiting.retain_mut(|query| {
             // An early fence may end, so a query goes by the lowest that any view has needed.
             if (query.need.is_none() || !self.proposals.is_empty()) && query.arrived <= lease_until
@@ -497,7 +507,10 @@ impl World {
                 query.need = Some(query.need.map_or(need, |before| before.min(need)));
             }
             let is_due = |need| replica.exposed >= need || self.is(Mutant::NoHold);
-            let is_answered = query.need.is_some_and(is_due);
+            let is_current = query.arrived <= current_until.min(lease_until);
+            let has_its_version = query.need.is_some_and(is_due);
+            self.current_answers += u64::from(is_current && !has_its_version);
+            let is_answered = is_current || has_its_version;
             self.answers += u64::from(is_answered && !query.is_for_neighbour);
             self.stale_answers += u64::from(is_answered && replica.exposed < query.must_hold);
             !is_answered
@@ -558,9 +571,10 @@ fn a_restarted_replica_waits_out_the_longest_grant_of_its_last_run() {
 
 #[test]
 fn no_answer_is_stale() {
-    let mut totals = [0; 4];
+    let (mut totals, mut current_answers) = ([0; 4], 0);
     for seed in 0..500 {
         let world = World::play(seed, None);
+        current_answers += world.current_answers;
         assert_eq!(world.stale_answers, 0, "seed {seed}");
         let counts = [world.answers, world.exposed, world.early_releases, world.deferred_answers];
         totals = std::array::from_fn(|k| totals[k] + counts[k]);
@@ -569,7 +583,7 @@ fn no_answer_is_stale() {
         "answers, versions, releases beside a predecessor, answers with a deferred fence: {totals:?}"
     );
     assert!(totals[0] > 250_000 && totals[1] > 25_000 && totals[2] > 2_500, "{totals:?}");
-    assert!(totals[3] > 2_500, "{totals:?}");
+    assert!(totals[3] > 2_500 && current_answers > 2_500, "{totals:?}, {current_answers}");
 }
 
 #[test]
@@ -582,7 +596,8 @@ fn every_clause_is_needed() {
         NoWaitForOwnGrants,
         PredecessorStillCounts, SuccessorCountsEarly, PredecessorReleasesOn, FetchedVersionIsNext,
         SuccessorReleasesAtOnce, ConditionOmitsAHolder, AcknowledgeWhenPublished, NoNsec3Floor,
-        DeferredIsReportedFenced, ConditionIncludesDeferred,
+        DeferredIsReportedFenced, ConditionIncludesDeferred, CurrentIgnoresTheNextVersion,
+        CurrentGoesByTheLease,
     ];
     let catches =
         |mutant| (0..2_000).find(|seed| World::play(*seed, Some(mutant)).stale_answers > 0);

@@ -88,6 +88,15 @@ fn only_the_queries_before_a_spared_ask_are_spared_an_early_fence() {
 }
 
 #[test]
+fn only_the_queries_before_a_current_ask_pass_all_fences() {
+    let [version] = versions();
+    let (height, current_until) = (version.height(), 1_025 * MS);
+    let behind = View { fenced: height + 1, current_until, ..leased(&version, 9_000) };
+    let view = Link::new(&version).ask(20).ask(30).tell(&behind).unwrap();
+    assert_eq!([19, 21].map(|ms| view.needed_by(ms * MS)), [height, height + 1].map(Some));
+}
+
+#[test]
 fn a_sublease_counts_from_its_ask_if_it_is_offered_and_ends_with_the_replicas_lease() {
     let [version] = versions();
     let sublease = |view: View| {

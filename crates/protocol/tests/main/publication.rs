@@ -173,13 +173,18 @@ fn some_blocks_and_all_after_them_are_fenced_only_once_they_are_final() {
     let retime =
         |it: &mut Prospect| it.fence.as_mut().unwrap().delays = Some(Arc::new(table.clone()));
     type Change<'a> = &'a dyn Fn(&mut Prospect);
-    let cases: [(Fact, Change); 6] = [
+    let cases: [(Fact, Change); 9] = [
         (Fact::Nsec3(apex), &|_| {}),
         (Fact::Nsec3(covering), &|_| {}),
         (Fact::Records(wildcard), &|_| {}),
         (fact(1), &|it| it.may_be_early = false),
         (fact(1), &|it| it.fence.as_mut().unwrap().roster.reverse()),
         (fact(1), &retime),
+        (fact(1), &|it| _ = it.fence.as_mut().unwrap().voting_keys.pop_first()),
+        (fact(1), &|it| {
+            it.fence.as_mut().unwrap().voting_keys.values_mut().for_each(|it| it[0] ^= 1)
+        }),
+        (fact(1), &|it| it.fence.as_mut().unwrap().moving = Some([[1; 32], [2; 32]])),
     ];
     for (case, (first, change)) in cases.into_iter().enumerate() {
         let mut replica = Replica::new(map(), false);
@@ -189,6 +194,15 @@ fn some_blocks_and_all_after_them_are_fenced_only_once_they_are_final() {
         replica.execute(1, vec![first]);
         assert_eq!((replica.told(), replica.needs(replica.now + MS)), ((2, 2), Some(2)), "{case}");
     }
+}
+
+#[test]
+fn a_block_with_a_ticket_is_fenced_and_released_early() {
+    let mut replica = Replica::new(map(), false);
+    let ticket =
+        |it: &mut Prospect| _ = it.fence.as_mut().unwrap().voting_keys.insert([9; 32], [9; 32]);
+    replica.vote_for(1, vec![fact(1)], ticket);
+    assert_eq!((replica.told(), replica.needs(replica.now + MS)), ((1, 1), Some(1)));
 }
 
 /// A round stands for both heights of every version before it.
@@ -249,24 +263,80 @@ fn a_query_is_spared_a_block_that_five_sites_have_not_released_or_that_no_bystan
     assert_eq!(needs_after(1..=5, true, false), [Some(0); 2]);
 }
 
-/// All peers have released the block early. This replica is one of its bystanders.
+/// The replica has fenced a final block that came after the query, and so had four peers by the time of
+/// their grants, or not.
 #[test]
-fn a_version_is_released_early_only_once_three_bystanders_have_executed_it() {
-    let mut replica = Replica::new(map(), false);
-    replica.vote_for(1, vec![fact(1)], |_| {});
-    replica.execute(1, vec![fact(1)]);
+fn a_query_waits_for_no_version_that_its_grantors_lacked_unless_the_roster_has_changed() {
+    let needs = |is_handover: bool, floor: u64| {
+        let mut replica = Replica::new(map(), true);
+        let arrived = replica.now + MS;
+        replica.now += 2 * MS;
+        replica.renew(false);
+        let mut fence = replica.fence(1);
+        fence.roster[6][0] ^= u8::from(is_handover);
+        let version = Some((fence.into(), replica.touched(vec![fact(1)])));
+        replica.take(Event::Executed(replica.tip(1), version));
+        let floor = Heights::both(replica.base.height + floor);
+        replica.hear(1..=5, |it| it.floor = floor);
+        replica.needs(arrived)
+    };
+    assert_eq!([needs(false, 0), needs(false, 1), needs(true, 0)], [0, 1, 1].map(Some));
+}
+
+#[test]
+fn no_block_is_fenced_early_and_far_leases_are_longer_while_many_links_are_late() {
+    // Sites 6 and 7 are late for all, and in each step so many others find this one late too.
+    let told = |steps: &[usize]| {
+        let mut replica = Replica::new(map(), false);
+        for count in steps {
+            for (index, site) in [1, 3, 4, 5].into_iter().enumerate() {
+                let from = Peer { site, identity: replica.base.roster[usize::from(site) - 1] };
+                let late = 1 << 6 | 1 << 7 | u16::from(index < *count) << ME;
+                let message = Message { late, ..Message::default() };
+                replica.take(Event::Received(from, message.into()));
+            }
+            replica.renew(false);
+        }
+        let lease_ms = |site| {
+            let (_, message) = replica.renewals.iter().find(|it| it.0 == site).unwrap();
+            message.grant.unwrap().length_us / 1000
+        };
+        let leases_ms = [1, 4, 6].map(lease_ms);
+        replica.vote_for(1, vec![fact(1)], |_| {});
+        (replica.told(), leases_ms)
+    };
+    let (prompt, lossy) = (((1, 1), [141, 185, 324]), ((0, 0), [141, 185 + 150, 324 + 340]));
+    assert_eq!(
+        [told(&[3]), told(&[4]), told(&[4, 2]), told(&[4, 1])],
+        [prompt, lossy, lossy, prompt]
+    );
+}
+
+#[test]
+fn a_version_is_released_early_only_once_three_bystanders_have_executed_it_or_this_one() {
+    assert_eq!(released_after_reports([ME, 6]), [0, 0, 0, 0, 0, 1]);
+    assert_eq!(released_after_reports([6, 7]), [0, 0, 0, 0, 1, 1]);
+}
+
+/// One peer after the other releases a block of these `leaders` early. The last four have executed it.
+fn released_after_reports(leaders: [Site; 2]) -> [u64; 6] {
+    let (mut replica, bystanders) = (Replica::new(map(), false), Bystanders::all_but(leaders));
+    replica.vote_for(1, vec![fact(1)], |it| it.bystanders = bystanders);
+    let tip = Tip { round: Some(((0, 1), bystanders)), ..replica.tip(1) };
+    let version = Some((replica.fence(1).into(), replica.touched(vec![fact(1)])));
+    replica.take(Event::Ballot(Ballot::Finalized((0, 1))));
+    replica.take(Event::Executed(tip, version));
     let (before, height) = (replica.base.height, replica.base.height + 1);
     let release =
         ConditionalRelease { height: Heights::both(before), round: (0, 1), holders: vec![] };
     let reports = [(1, before), (3, u64::MAX), (6, height), (7, height), (4, height), (5, height)];
-    let released = reports.map(|(site, fenced)| {
+    reports.map(|(site, fenced)| {
         let from = Peer { site, identity: replica.base.roster[usize::from(site) - 1] };
         let (fenced, conditional) = (Heights::both(fenced), Some(release.clone()));
         let message = Message { fenced, conditional, ..Message::default() };
         replica.take(Event::Received(from, message.into()));
         replica.publication.released() - before
-    });
-    assert_eq!(released, [0, 0, 0, 0, 0, 1]);
+    })
 }
 
 #[test]
@@ -285,7 +355,7 @@ fn a_failed_leader_and_the_next_have_no_lease_until_a_later_block_is_final() {
     assert_eq!(without_lease(&mut replica), []);
 
     replica.take(Event::Ballot(Ballot::Failed { round: (0, 4), leader: 5, next: None }));
-    assert_eq!(without_lease(&mut replica), [5]);
+    assert_eq!(without_lease(&mut replica), [4, 5, 6], "the first failure has only just been");
     replica.now += replica.publication.leases().timing().query_wait;
     assert_eq!(without_lease(&mut replica), []);
 

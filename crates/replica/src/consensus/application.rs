@@ -1,12 +1,17 @@
 //! What Simplex asks of the application: propose a block, judge one, and vouch for having it.
 
 use super::{
-    Blocks, Consensus, Leaders, Likely, PeerHealth, outline, timer::ViewTimer, votes::Votes,
+    Blocks, Consensus, Leaders, Likely, PeerHealth,
+    batches::{Batches, Window},
+    outline,
+    resend::OpenVotes,
+    timer::ViewTimer,
+    votes::Votes,
 };
 use crate::{
     dates::Dates,
     hooks::VoterHooks,
-    mempool::{Fingerprint, Held, Mempool},
+    mempool::{Fingerprint, Held, Mempool, fingerprint},
     vote_gate::VoteGate,
     votes::{Finalizations, Scheme},
 };
@@ -15,7 +20,7 @@ use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan,
-        types::{Activity, Attributable, Context},
+        types::{Activity, Attributable, Context, Vote},
     },
     types::{Participant, Round},
 };
@@ -29,8 +34,9 @@ use septet_follower::{
 };
 use septet_ledger::{Block, Flaw};
 use septet_protocol::{
+    encode,
     leases::Ballot,
-    pacemaker::{Event, Obstacle, throttle},
+    pacemaker::{Event, Obstacle, limits},
 };
 use septet_zone::trie::Hash;
 use std::{
@@ -42,12 +48,8 @@ use std::{
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
-/// finalized blocks that it holds. The [`throttle`] bounds the others.
+/// finalized blocks that it holds. The [`limits`] bound the others.
 const MAX_UNSEALED_BLOCKS: u64 = 256;
-/// Batches of the first signing in the pipeline at once.
-const MAX_FIRST_BATCHES: usize = 6;
-/// The same for an urgent renewal, behind which updates wait.
-const MAX_BATCHES: usize = 2;
 
 type View = Context<Digest, PublicKey>;
 
@@ -69,8 +71,8 @@ struct Inner<E> {
     health: Arc<PeerHealth>,
     timer: Arc<ViewTimer>,
     votes: Mutex<Votes>,
-    /// The last block that this replica has accepted, until [`Inner::follow_up`].
-    unreviewed: Mutex<Option<Arc<Held>>>,
+    window: Mutex<Window>,
+    open_votes: Arc<OpenVotes>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -85,6 +87,7 @@ impl<E: Runtime> Voter<E> {
         consensus: &Consensus<E>,
         leaders: &Leaders,
         timer: &Arc<ViewTimer>,
+        open_votes: &Arc<OpenVotes>,
     ) -> Self {
         Self(Arc::new(Inner {
             ctx,
@@ -101,7 +104,8 @@ impl<E: Runtime> Voter<E> {
             health: consensus.health.clone(),
             timer: timer.clone(),
             votes: Mutex::default(),
-            unreviewed: Mutex::default(),
+            window: Mutex::default(),
+            open_votes: open_votes.clone(),
         }))
     }
 
@@ -146,16 +150,26 @@ impl<E: Runtime> Inner<E> {
     /// This replica's block for `view`, unless it would not vote for that block's date.
     async fn draft(&self, view: &View) -> Option<Block> {
         let parent = view.parent.1.0;
-        let mut time_is_up = pin!(self.timer.proposal_time(&self.ctx, view.round.view().get()));
-        self.timer.permit(view.round.view().get()).await;
+        let (number, terms) = (view.round.view().get(), self.timer.terms);
+        // A term's first block shows at once that its leader is there.
+        let is_first = terms.length > 1 && terms.start(number) == number;
+        let idle = if is_first { Duration::ZERO } else { self.node.timing.idle };
+        let mut time_is_up = pin!(self.ctx.sleep(idle));
+        self.timer.permit(&self.ctx, number).await;
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         let (parent_height, parent_time_ms) = self.height_and_time(parent).await;
-        let parent_at = self.proposed_at(self.blocks.get(&parent).as_deref(), parent_time_ms);
+        let parent_held = self.blocks.get(&parent);
+        let parent_at = self.proposed_at(parent_held.as_deref(), parent_time_ms);
         let since_parent = self.node.meter.now().saturating_sub(parent_at);
+        let in_crowd = self.mempool.gap_in_crowd(parent_held.as_deref());
+        let gap = in_crowd.unwrap_or_else(|| {
+            self.mempool.block_gap().max(self.health.pacemaker(|it| it.gap_for_loss()))
+        });
         // Even a sleep of no length would last until the timers' next millisecond.
-        if let Some(rest) = self.mempool.block_gap().checked_sub(since_parent) {
+        if let Some(rest) = gap.checked_sub(since_parent) {
             self.ctx.sleep(rest).await;
         }
+        self.timer.uncongested(&self.ctx, in_crowd.is_some()).await;
 
         let mut block = Block {
             epoch: view.round.epoch().get(),
@@ -163,36 +177,43 @@ impl<E: Runtime> Inner<E> {
             height: parent_height + 1,
             parent,
             leader: self.node.site,
-            accusations: self.health.pacemaker(|it| it.accusations()),
             ..Block::default()
         };
         loop {
+            if self.timer.is_epoch_over() {
+                block = Block { sign_more: false, updates: Vec::new(), ..block };
+                break time_is_up.await;
+            }
             let (executed, sealed) =
                 (self.chain.head.get().progress.height, self.chain.sealed.height());
-            let max_batches = self.chain.head.with(|head| {
-                let renewal = &head.progress.renewal;
-                match head.affairs.zone_key(&self.node.cluster) {
-                    Some(_) if !renewal.whole => MAX_FIRST_BATCHES,
-                    Some(_) if renewal.wants_batches() => MAX_BATCHES,
-                    _ => 0,
-                }
-            });
             let unsealed = || self.ancestors(parent, sealed);
             let own_us = self.mempool.cost_us_of(block.leader, unsealed());
-            block.sign_more = own_us + Block::BATCH_COST_US <= self.mempool.capacity().cost_us
-                && unsealed().filter(|held| held.block.sign_more).count() < max_batches;
+            let batch_due_in = self.batch_due_in(unsealed());
+            block.sign_more = batch_due_in == Some(Duration::ZERO);
             let proposed = self.proposed(parent);
             let arrivals = self.mempool.fill(&mut block, &proposed, parent_time_ms, own_us);
             let said = block.notices.len() + block.hellos.len() + block.mandates.len();
             if block.sign_more || block.updates.len() + said > 0 {
                 break;
             }
+            let batch_is_due = async {
+                match batch_due_in {
+                    Some(wait) => self.ctx.sleep(wait).await,
+                    None => std::future::pending().await,
+                }
+            };
             select! {
                 _ = &mut time_is_up => break,
+                _ = batch_is_due => {},
                 _ = self.mempool.arrival_after(arrivals) => {},
+                // Nothing tells when a registrar's rate has covered its next update.
+                _ = self.ctx.sleep(self.node.timing.pace) => {},
                 _ = self.chain.sealed.after(sealed) => {},
                 _ = self.chain.head.until(|head| head.progress.height > executed) => {},
             }
+        }
+        if block.sign_more {
+            self.window.lock().note_order(self.node.meter.now());
         }
         self.dates.add_uptimes(&mut block);
         // The raise draws the zone's salt from its block.
@@ -203,6 +224,19 @@ impl<E: Runtime> Inner<E> {
         (is_timely || !self.hooks.heeds_dates()).then_some(block)
     }
 
+    fn batches(&self) -> Batches {
+        self.chain.head.with(|head| Batches::new(&self.node.cluster, head, &self.node.timing))
+    }
+
+    fn batch_due_in(&self, unsealed: impl Iterator<Item = Arc<Held>>) -> Option<Duration> {
+        let unsealed = unsealed.filter(|held| held.block.sign_more).count();
+        self.window.lock().due_in(&self.batches(), unsealed, self.node.meter.now())
+    }
+
+    fn has_room_for_batch(&self, unsealed: impl Iterator<Item = Arc<Held>>) -> bool {
+        self.batches().have_room(unsealed.filter(|held| held.block.sign_more).count())
+    }
+
     fn accept(self: &Arc<Self>, held: &Arc<Held>) {
         self.blocks.keep(held);
         // A large block is rehearsed beside the votes to notarize it, and so delays no round of signing.
@@ -211,35 +245,32 @@ impl<E: Runtime> Inner<E> {
         let Node { site, cluster, timing, .. } = &*self.node;
         let is_remote = timing.fences_on_accepting(*site, held.block.leader, cluster.quorum());
         let parent = self.blocks.get(&held.block.parent);
-        if parent.is_some_and(|parent| parent.block.view + 1 == held.block.view)
-            && (is_remote || outline::is_large_and_far(held, timing))
-        {
+        let follows_parent = held.block.view == 1
+            || parent.is_some_and(|parent| parent.block.view + 1 == held.block.view);
+        if follows_parent && (is_remote || outline::is_large_and_far(held, timing)) {
             self.likely.add(held);
         }
         if is_remote {
             self.blocks.ballots.note(Ballot::Accepted(held.round(), held.digest));
         }
-        self.timer.note_accepted(held.block.view, !held.block.updates.is_empty());
-        self.follow_up();
-        *self.unreviewed.lock() = Some(held.clone());
-        if !outline::is_large_and_far(held, &self.node.timing) {
-            return self.follow_up();
-        }
-        let voter = self.clone();
-        self.ctx.child("review").shared(true).spawn(move |ctx| async move {
-            ctx.sleep(outline::VOTE_FIRST).await;
-            voter.follow_up();
-        });
+        self.note_accepted(held);
     }
 
-    /// Does for the last accepted block what its vote does not need, unless that is done.
-    fn follow_up(&self) {
-        let Some(held) = self.unreviewed.lock().take() else { return };
-        let retry_ms = self.node.timing.retry.as_millis() as u64;
-        self.mempool.note_proposal(&held, now_ms(&self.ctx) + retry_ms);
-        if held.block.leader != self.node.site {
-            self.timer.step(held.block.view, self.review(&held));
+    fn note_accepted(self: &Arc<Self>, held: &Arc<Held>) {
+        let has_updates = !held.block.updates.is_empty();
+        self.timer.step(held.block.view, Event::Accepted { has_updates });
+        if self.timer.is_epoch_over() {
+            return;
         }
+        let until_ms = now_ms(&self.ctx) + self.node.timing.retry.as_millis() as u64;
+        if !outline::is_large_and_far(held, &self.node.timing) {
+            return self.mempool.note_accepted(held, until_ms);
+        }
+        let (mempool, held) = (self.mempool.clone(), held.clone());
+        self.ctx.child("accepted").shared(true).spawn(move |ctx| async move {
+            ctx.sleep(outline::VOTE_FIRST).await;
+            mempool.note_accepted(&held, until_ms);
+        });
     }
 
     /// When a block of this date was proposed, on this replica's uptime.
@@ -262,7 +293,9 @@ impl<E: Runtime> Inner<E> {
         let mut proposed = Vec::<Fingerprint>::new();
         for held in self.ancestors(parent, self.mempool.settled_height()) {
             proposed.extend(held.fingerprints.iter().chain(&held.notices));
-            proposed.extend(held.block.mandates.iter().map(|it| it.proposal.id()));
+            // By all their bytes, since a hostile leader may have spoilt the approvals.
+            proposed.extend(held.block.mandates.iter().map(|it| fingerprint(&encode(it))));
+            proposed.extend(held.block.hellos.iter().map(|it| fingerprint(it)));
         }
         HashSet::from_iter(proposed)
     }
@@ -270,7 +303,6 @@ impl<E: Runtime> Inner<E> {
     /// Judges the block's place and time, and the limits on its updates. All else that it carries
     /// is judged by execution.
     async fn verify(self: Arc<Self>, view: View, digest: Hash) -> bool {
-        self.timer.permit(view.round.view().get()).await;
         // The leader's own copy is usually just behind its vote.
         let held = self.obtain(view.round, digest, self.node.timing.retry / 2).await;
         let (block, parent) = (&held.block, view.parent.1.0);
@@ -281,7 +313,7 @@ impl<E: Runtime> Inner<E> {
         if !in_place {
             return false;
         }
-        let needed_view = throttle::finalization_needed(block, held.bytes);
+        let needed_view = limits::finalization_needed(self.timer.terms, block, held.bytes);
         self.blocks.finalization_of(block.epoch, needed_view).await;
         if let Err(flaw) = self.mempool.check(&held, self.ctx.child("sample")) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
@@ -300,11 +332,17 @@ impl<E: Runtime> Inner<E> {
         self.wait_to_vote(view.round, view.parent.0.get()).await;
         // An honest leader may have seen a seal a little sooner.
         let mut sealed = self.chain.sealed.height();
-        while !self.mempool.has_room_for(&held, self.ancestors(parent, sealed)) {
+        while !self.mempool.has_room_for(&held, self.ancestors(parent, sealed))
+            || (block.sign_more && !self.has_room_for_batch(self.ancestors(parent, sealed)))
+        {
             self.chain.sealed.after(sealed).await;
             sealed = self.chain.sealed.height();
         }
+        self.timer.permit(&self.ctx, block.view).await;
         self.accept(&held);
+        if !self.timer.is_epoch_over() && self.dates.censors_uptimes(block) {
+            self.mempool.find_fault();
+        }
         tracing::debug!(height = block.height, updates = block.updates.len(), "accepted a block");
         true
     }
@@ -326,45 +364,34 @@ impl<E: Runtime> Inner<E> {
         }
     }
 
-    fn review(&self, held: &Held) -> Event {
-        let (proposed, grace) = (self.proposed(held.block.parent), self.node.timing.retry);
-        let review = self.mempool.review(held, &proposed, (now_ms(&self.ctx), grace));
-        let age = |since_ms| Duration::from_millis(now_ms(&self.ctx).saturating_sub(since_ms));
-        // A leader with much unsealed may have run out of room.
-        let unsealed = self.ancestors(held.digest, self.chain.sealed.height());
-        let own_us = self.mempool.cost_us_of(held.block.leader, unsealed);
-        let had_room = own_us + Block::MAX_SIGNER_COST_US <= self.mempool.capacity().cost_us;
-        let had_work_for = review.had_work_since_ms.map(age);
-        let censors = self.dates.censors_uptimes(&held.block) || (review.censors && had_room);
-        Event::Reviewed { had_work_for, censors }
-    }
-
     fn is_own(&self, signer: Participant) -> bool {
         let mut members = self.leaders.members().iter();
         members.any(|(it, voter)| it.identity == self.node.identity && *voter == signer)
     }
 
-    fn note_failure(&self, round: Round, with_next: bool) {
-        let [leader, next] = [0, 1].map(|it| self.leaders.of(round.view().get() + it).site);
-        let next = with_next.then_some(next);
-        self.blocks.ballots.note(Ballot::Failed { round: turn(round), leader, next });
-    }
-
-    /// A view has failed too if its block is notarized, and is not final when an honest leader's would be.
-    async fn expect_finalization(&self, round: Round) {
-        select! {
-            _ = self.blocks.finalization_of(round.epoch().get(), round.view().get()) => {},
-            _ = self.ctx.sleep(2 * self.node.timing.delay + self.node.timing.slack) => {
-                self.note_failure(round, true);
-            },
+    /// Rule: a chair that has failed and its deputy have no lease until a later chair's block is final.
+    /// In a slow cluster they are probably honest, and their queries would wait for nothing.
+    fn note_failure(&self, round: Round) {
+        let (view, terms) = (round.view().get(), self.timer.terms);
+        let partner = match terms.has_chair(view) {
+            true => Some(terms.next_start(view)),
+            false => (terms.length > 1).then(|| terms.start(view) - 1),
+        };
+        let site_of = |view| self.leaders.of(view).site;
+        if !(self.timer.is_epoch_over() || self.health.pacemaker(|it| it.is_cluster_slow())) {
+            let (leader, next) = (site_of(view), partner.map(site_of));
+            self.blocks.ballots.note(Ballot::Failed { round: turn(round), leader, next });
         }
     }
 
-    fn view_ended(&self, round: Round, has_block: bool) {
-        let leader = self.leaders.of(round.view().get()).site;
-        tracing::debug!(%round, leader, has_block, "a turn has ended");
-        self.follow_up();
-        self.timer.step(round.view().get(), Event::Decided { leader, has_block });
+    /// A nullification covers the rest of its term, where blocks may have been accepted already.
+    fn note_nullified(&self, round: Round) {
+        let ((epoch, view), terms) = (turn(round), self.timer.terms);
+        let later = self.votes.lock().views_in(view + 1..terms.next_start(view));
+        for view in [view].into_iter().chain(later) {
+            self.blocks.ballots.note(Ballot::Nullified((epoch, view)));
+        }
+        self.note_failure(round);
     }
 
     async fn certify(self: Arc<Self>, round: Round, digest: Hash) -> bool {
@@ -373,18 +400,14 @@ impl<E: Runtime> Inner<E> {
             // What a vote to finalize decides is what a child of the block would go on from.
             self.wait_to_vote(round, round.view().get()).await;
             let held = self.obtain(round, digest, Duration::ZERO).await;
+            let is_new = self.blocks.get(&digest).is_none();
             self.blocks.certify(&held);
-            if !held.block.updates.is_empty() {
-                self.timer.note_updates(round.view().get());
+            if is_new {
+                self.note_accepted(&held);
             }
             self.likely.add(&held);
             let voter = self.clone();
-            self.ctx.child("forward").spawn(move |_| async move {
-                voter.forward(&held).await;
-                if voter.node.timing.fences_early() {
-                    voter.expect_finalization(round).await;
-                }
-            });
+            self.ctx.child("forward").spawn(move |_| async move { voter.forward(&held).await });
             self.blocks.written(&digest).await;
         }
         true
@@ -398,7 +421,9 @@ impl<E: Runtime> Inner<E> {
     /// is catching up sends none of blocks that are long final.
     async fn forward(&self, held: &Held) {
         self.ctx.sleep(self.node.timing.straggler).await;
-        if self.blocks.finalized_view(held.block.epoch) > held.block.view + 1 {
+        if self.blocks.finalized_view(held.block.epoch)
+            > held.block.view + self.timer.terms.window + 1
+        {
             return;
         }
         let mut lacking: BTreeSet<_> = self.chain.head.with(|head| {
@@ -481,40 +506,44 @@ impl<E: Runtime> Reporter for Voter<E> {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Inner { blocks, timer, votes, .. } = &*self.0;
+        let Inner { blocks, timer, votes, open_votes, .. } = &*self.0;
         match activity {
             Activity::Notarize(vote) => {
                 votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
                 timer.note_vote(vote.signer(), vote.view().get(), false);
+                if self.0.is_own(vote.signer()) {
+                    open_votes.note(Vote::Notarize(vote));
+                }
             }
             // Its own votes are reported only once they are on disk.
             Activity::Nullify(vote) => {
                 timer.note_vote(vote.signer(), vote.view().get(), true);
                 if self.0.is_own(vote.signer()) {
                     self.0.gate.note_given_up(turn(vote.round));
-                    self.0.note_failure(vote.round, false);
+                    self.0.note_failure(vote.round);
                 }
             }
             Activity::Finalize(vote) if self.0.is_own(vote.signer()) => {
                 blocks.ballots.note(Ballot::Voted(turn(vote.round())));
+                open_votes.note(Vote::Finalize(vote));
             }
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
+                if let Some(held) = blocks.get(&digest.0).filter(|_| !timer.is_epoch_over()) {
+                    let now = self.0.health.now();
+                    let jitter = self.0.health.pacemaker(|it| it.turnaround_allowance(now));
+                    self.0.mempool.note_finalized(held.block.height, jitter);
+                }
                 timer.step(round.view().get(), Event::Finalized);
                 self.0.finalizations.note(finalization);
             }
-            Activity::Notarization(votes) => {
-                self.0.view_ended(votes.round(), true);
-                self.0.finalizations.note_notarization(votes);
-            }
-            Activity::Certification(votes) => timer.view_ended(votes.view().get(), true),
+            Activity::Notarization(votes) => self.0.finalizations.note_notarization(votes),
+            Activity::Certification(votes) => timer.step(votes.view().get(), Event::Certified),
             Activity::Nullification(votes) => {
-                self.0.view_ended(votes.round(), false);
-                blocks.ballots.note(Ballot::Nullified(turn(votes.round())));
-                self.0.note_failure(votes.round(), false);
-                timer.view_ended(votes.view().get(), false);
-                // A view that fails while the voters wait for the signers needs no longer timeout.
+                self.0.note_nullified(votes.round());
+                timer.step(votes.view().get(), Event::Nullified);
+                // A term that fails while the voters wait for the signers needs no longer timeout.
                 if self.0.awaited_seal(votes.round()).is_some() {
                     timer.step(votes.view().get(), Event::Blocked(Obstacle::SignersBehind));
                 }
@@ -522,22 +551,5 @@ impl<E: Runtime> Reporter for Voter<E> {
             _ => {}
         }
         Feedback::Ok
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use septet_ledger::testing::Log;
-
-    /// With half a core for each replica. The time for a name is from `journal/long-stops.md`.
-    #[test]
-    fn updates_do_not_wait_long_behind_the_batches_of_an_urgent_renewal() {
-        const NAME: Duration = Duration::from_micros(2 * 117);
-        let mut log = Log::serving(1, 4_000);
-        log.idle(1_000 * u64::from(log.cluster.genesis.settings.signature_lifetime_s));
-        log.append(|block| block.sign_more = true);
-        let wait = NAME * (MAX_BATCHES * log.versions.last().unwrap().1.zone.len()) as u32;
-        assert!(wait <= Duration::from_secs(2), "an update waits {wait:?} for signers");
     }
 }

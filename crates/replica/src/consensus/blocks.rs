@@ -7,7 +7,7 @@
 use super::{in_flight::Ballots, outline};
 use crate::{
     mempool::Held,
-    net::{inbox::Inbox, lane::Ration, links::Outbox},
+    net::{inbox::Inbox, links::Outbox, ration::Ration},
     votes::Finalizations,
 };
 use commonware_macros::select;
@@ -34,6 +34,8 @@ use tokio::sync::mpsc;
 /// Blocks held from each site before consensus has named them.
 const MAX_OFFERED: usize = 2 * MAX_ANCESTORS;
 const MAX_OFFERED_BYTES: usize = 4 * Block::MAX_BYTES;
+/// A voter that is further behind its leader has the whole blocks by then.
+const MAX_OUTLINES: usize = 4;
 /// One that was away may lack hundreds of blocks, and cannot afford a round trip for each.
 const MAX_ANCESTORS: usize = 32;
 /// Blocks kept below the stored version, for peers that are a little behind.
@@ -66,7 +68,7 @@ struct Shelf {
     last_vote: Option<((u64, u64), Hash)>,
     offered: BTreeMap<Site, VecDeque<Arc<Held>>>,
     /// The latest from each site.
-    outlines: BTreeMap<Site, Arc<Outline>>,
+    outlines: BTreeMap<Site, VecDeque<Arc<Outline>>>,
     /// For each epoch, the latest view known to be finalized, and its block.
     finalized: BTreeMap<u64, (u64, Hash)>,
 }
@@ -124,6 +126,10 @@ impl Blocks {
         let mut shelf = Shelf { last_vote: *finalizations.last_vote.lock(), ..Shelf::default() };
         let read = |record: bytes::Bytes| {
             let held = Held::new(borsh::from_slice(&record).ok()?);
+            // No quorum has voted for it, so only an intruder can have put it there.
+            if !held.block.has_bounded_numbers() {
+                return Some(0);
+            }
             shelf.kept.insert(held.digest, (held.clone(), true));
             shelf.certified.insert(held.digest);
             Some(held.block.height)
@@ -139,6 +145,11 @@ impl Blocks {
         self.shelf.with(|shelf| shelf.kept(digest))
     }
 
+    /// The same, or one that a peer has sent and that is not kept.
+    pub fn offered(&self, digest: &Hash) -> Option<Arc<Held>> {
+        self.shelf.with(|shelf| shelf.find(digest))
+    }
+
     /// Waits for a block, and after `grace` asks f + 1 peers at a time for it.
     pub async fn obtain(&self, clock: &impl Clock, digest: Hash, grace: Duration) -> Arc<Held> {
         self.obtain_with(clock, digest, 0, grace).await
@@ -147,7 +158,7 @@ impl Blocks {
     /// Waits until `leader` has sent what it says is the outline of that block.
     pub async fn outline(&self, leader: Site, digest: Hash) -> Arc<Outline> {
         let find = |shelf: &mut Shelf| {
-            shelf.outlines.get(&leader).filter(|it| it.digest == digest).cloned()
+            shelf.outlines.get(&leader)?.iter().find(|it| it.digest == digest).cloned()
         };
         self.shelf.wait(find).await
     }
@@ -323,7 +334,7 @@ impl Blocks {
 
     fn take(&self, site: Site, blocks: Vec<Arc<Block>>) {
         if blocks.len() > MAX_ANCESTORS || !blocks.iter().all(|block| block.is_within_limits()) {
-            return self.peers.blame(site, "an oversized block");
+            return self.peers.blame(site, "a block beyond the limits");
         }
         let held: Vec<_> =
             blocks.into_iter().filter(|it| !self.is_kept(it)).map(Held::new).collect();
@@ -340,9 +351,13 @@ impl Blocks {
 
     fn take_outline(&self, site: Site, outline: Arc<Outline>) {
         if outline.updates.len() > Capacity::MOST.updates || !outline.rest.is_within_limits() {
-            return self.peers.blame(site, "an oversized block");
+            return self.peers.blame(site, "a block beyond the limits");
         }
-        let _displaced = self.shelf.update(|shelf| shelf.outlines.insert(site, outline));
+        let _displaced = self.shelf.update(|shelf| {
+            let outlines = shelf.outlines.entry(site).or_default();
+            outlines.push_front(outline);
+            outlines.split_off(outlines.len().min(MAX_OUTLINES))
+        });
     }
 
     fn hand_out(&self, peer: Peer, lineage: Vec<Arc<Held>>) {
@@ -370,6 +385,8 @@ impl Blocks {
             }
             let records: Vec<_> =
                 batch.iter().map(|h| (h.block.height, encode(&h.block))).collect();
+            journal.compresses =
+                self.chain.stored.get().is_some_and(|it| !it.state().progress.level.is_old());
             journal.append(&records).await?;
             self.highest.set(records.iter().fold(self.highest.get(), |a, b| a.max(b.0)));
 

@@ -8,25 +8,40 @@ use septet_follower::{
     store,
 };
 use septet_ledger::Site;
-use septet_protocol::pacemaker::{Pacemaker, Report};
+use septet_protocol::{
+    Identity, Peer,
+    leases::Message,
+    leases::RecentStalls,
+    pacemaker::{Pacemaker, Report},
+};
 use std::{
+    collections::BTreeMap,
     pin::pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer that has sent no heartbeat for so long is judged by its silence alone.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
 /// The publisher reports heartbeats to it, and each epoch's [timer](super::timer) the views.
 pub struct PeerHealth {
     node: Arc<Node>,
     pacemaker: Mutex<Pacemaker>,
+    is_starting: AtomicBool,
+    /// When each peer last said that it is starting, if it still does.
+    starting: Mutex<BTreeMap<Identity, Duration>>,
 }
 
 impl PeerHealth {
     pub fn new(node: Arc<Node>) -> Self {
         let pacemaker = Pacemaker::new(node.site, node.cluster.genesis.sites.len(), *node.timing);
-        Self { node, pacemaker: Mutex::new(pacemaker) }
+        let (is_starting, starting) = (true.into(), Mutex::default());
+        Self { node, pacemaker: Mutex::new(pacemaker), is_starting, starting }
     }
 
     /// The pacemaker's time, which is that of the timers' clock.
@@ -57,9 +72,50 @@ impl PeerHealth {
         self.report(Report::Paces(peers.collect()));
     }
 
-    /// Notes which peers say that their votes are late, or say nothing.
-    pub fn note_late_voters(&self, peers: Vec<Site>) {
-        self.report(Report::LateVoters(peers));
+    /// A message that renews a lease has come from `peer`.
+    pub fn note_heartbeat(&self, peer: Peer, message: &Message) {
+        let now = self.now();
+        self.pacemaker(|it| {
+            it.note_heartbeat(peer.site, now);
+            it.note_stalls(peer.site, message.stalls);
+        });
+        let mut starting = self.starting.lock();
+        starting.retain(|_, said_at| now < *said_at + FORGOTTEN_AFTER);
+        match message.is_starting {
+            true => starting.insert(peer.identity, now),
+            false => starting.remove(&peer.identity),
+        };
+    }
+
+    /// See [`Pacemaker::recent_stalls`].
+    pub fn recent_stalls(&self) -> RecentStalls {
+        let now = self.now();
+        self.pacemaker(|it| it.recent_stalls(now))
+    }
+
+    /// Whether the last heartbeat of `peer` has said that it cannot vote yet.
+    pub(super) fn is_peer_starting(&self, peer: &Peer) -> bool {
+        self.starting.lock().contains_key(&peer.identity)
+    }
+
+    /// Whether this replica still catches up, or has its disk checked, before its first vote.
+    pub fn is_starting(&self) -> bool {
+        self.is_starting.load(Relaxed)
+    }
+
+    pub(super) fn note_started(&self) {
+        self.is_starting.store(false, Relaxed);
+    }
+
+    /// `site`, which may be this one, says how long its flushes take.
+    pub fn note_flush_time(&self, site: Site, flush_ms: u16) {
+        let (time, now) = (Duration::from_millis(flush_ms.into()), self.now());
+        self.pacemaker(|it| it.note_flush_time(site, time, now));
+    }
+
+    /// The round trips to f + 1 peers are so much longer than the table says.
+    pub fn note_stretch(&self, stretch: Duration) {
+        self.pacemaker(|it| it.note_stretch(stretch));
     }
 
     /// Whether `site` is not heard, or is far behind.
@@ -67,13 +123,16 @@ impl PeerHealth {
         self.pacemaker(|it| it.detector().is_absent(site))
     }
 
-    /// Whether views are given more time than the table of delays calls for.
+    /// Whether terms are given more time than the table of delays calls for.
     pub fn are_timeouts_longer(&self) -> bool {
-        self.pacemaker(|it| !it.backoff().is_zero())
+        let now = self.now();
+        self.pacemaker(|it| !(it.backoff() + it.turnaround_allowance(now)).is_zero())
     }
 
-    pub fn votes_late(&self, _faults: usize) -> bool {
-        self.pacemaker(|it| it.detector().own_votes_are_late())
+    /// See [`Pacemaker::deadline_allowance`].
+    pub fn deadline_allowance(&self) -> Duration {
+        let now = self.now();
+        self.pacemaker(|it| it.deadline_allowance(now))
     }
 
     pub fn own_disk_is_slow(&self) -> bool {

@@ -99,7 +99,10 @@ impl<R: fmt::Debug> fmt::Debug for Within<R> {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::Leaders, *};
+    use super::{
+        super::{Leaders, Surroundings},
+        *,
+    };
     use crate::{Replica, net::directory::public_key};
     use commonware_codec::Encode;
     use commonware_consensus::{
@@ -147,13 +150,14 @@ mod tests {
     /// The engine is in view 10. Sites 6 and 7 hold a lost history, and the others have got to view 100.
     #[test]
     fn two_sites_cannot_make_an_engine_leap_into_a_lost_history() {
-        let Replica { node, chain, dates, net, health, .. } = Replica::for_test(0);
+        let Replica { node, chain, dates, net, health, mempool, .. } = Replica::for_test(0);
         let affairs = Affairs::at_genesis(&node.cluster);
         let (roster, budgets) = (affairs.roster.clone(), net.budgets.clone());
         let scheme = Scheme::verifier(&[0; 32], &roster);
         let leaders = Leaders::new(&chain.head, 0, &affairs, scheme.participants());
-        let timer = Arc::new(ViewTimer::new(node, chain, dates, budgets, health, leaders, 0));
-        timer.view_ended(9, true);
+        let around = Surroundings { node, chain, dates, budgets, health, mempool };
+        let timer = Arc::new(ViewTimer::new(around, leaders, 0));
+        timer.step(9, septet_protocol::pacemaker::Event::Certified);
         let horizon = Arc::new(Horizon { scheme, timer, rejoined_view: 0 });
         let from = |site: Site, bytes: Bytes| {
             One(Some((public_key(&roster.card(site).unwrap().member.identity), bytes.into())))

@@ -1,20 +1,23 @@
 //! Tells Simplex who leads each view, as the log's [`septet_ledger::Schedule`] says.
 //!
-//! The log usually gives two laps' notice of a change, so all replicas that keep up make it in the same
-//! view. One that lags takes the wrong site for the leader of some views. That costs its vote in
-//! them. Simplex is safe whoever proposes, but [may accuse](super::simplex::TolerantBlocker) that site.
+//! Seats are fixed for an epoch. The turns of an epoch that began at an old level can change within it,
+//! so a replica that lags may take the wrong site for a leader there. That costs its vote.
+//! Simplex is safe whoever proposes, but [may accuse](super::simplex::TolerantBlocker) that site.
 
 use crate::votes::Scheme;
 use commonware_consensus::{
     simplex::elector,
-    types::{Participant, Round},
+    types::{Participant, Round, TermLength, ViewDelta},
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::{ordered::Set, sync::Mutex};
 use septet_follower::{Head, runtime::Reader};
-use septet_ledger::{Affairs, Schedule, Site, SiteCard};
+use septet_ledger::{Affairs, Schedule, Site, SiteCard, Terms};
 use septet_protocol::Peer;
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
+
+/// It never fires. Simplex demands that it exceeds [its other timeouts](super::simplex).
+const STALL_TIMEOUT: Duration = Duration::from_secs(80 * 365 * 86_400);
 
 /// The leaders of one epoch.
 #[derive(Clone)]
@@ -53,6 +56,16 @@ impl Leaders {
         self.member(view).0
     }
 
+    /// The newest that is known of this epoch.
+    pub fn schedule(&self) -> Arc<Schedule> {
+        let newest = self.head.with(|head| {
+            (head.progress.epoch == self.epoch).then(|| head.affairs.schedule.clone())
+        });
+        let mut schedule = self.schedule.lock();
+        *schedule = newest.unwrap_or_else(|| schedule.clone());
+        schedule.clone()
+    }
+
     /// All who vote in this epoch.
     pub fn members(&self) -> &[(Peer, Participant)] {
         &self.members
@@ -64,13 +77,7 @@ impl Leaders {
     }
 
     fn member(&self, view: u64) -> (Peer, Participant) {
-        let newest = self.head.with(|head| {
-            (head.progress.epoch == self.epoch).then(|| head.affairs.schedule.clone())
-        });
-        let mut schedule = self.schedule.lock();
-        *schedule = newest.unwrap_or_else(|| schedule.clone());
-        let site = schedule.leader(view);
-        self.members[usize::from(site) - 1]
+        self.members[usize::from(self.schedule().leader(view)) - 1]
     }
 }
 
@@ -86,7 +93,15 @@ impl elector::Elector<Scheme> for Leaders {
     type Mode = elector::Scheduled;
 
     fn terms(&self) -> elector::Terms {
-        elector::Terms::rotating()
+        let Terms { length, window } = self.schedule().terms();
+        match u32::try_from(length).ok().and_then(NonZeroU32::new).filter(|it| it.get() > 1) {
+            Some(length) => elector::Terms::stable(
+                TermLength::new(length),
+                STALL_TIMEOUT,
+                ViewDelta::new(window),
+            ),
+            None => elector::Terms::rotating(),
+        }
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {

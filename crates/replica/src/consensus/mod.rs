@@ -1,12 +1,13 @@
 //! Agrees on one order of blocks, with commonware's Simplex.
 //!
 //! Simplex orders digests. [`blocks`] moves and keeps the blocks behind them, [`application`] makes
-//! and judges proposals, and the [`timer`] asks the pacemaker when to give views up. One engine runs for each consensus epoch,
+//! and judges proposals, and the [`timer`] asks the pacemaker when to quit a term. One engine runs for each consensus epoch,
 //! and the ledger ends an epoch only when the voters or their keys change. An engine runs on until
 //! the block that ended its epoch is sealed and stored, because peers may still need its help to
 //! learn of that block.
 
 mod application;
+mod batches;
 mod blocks;
 mod health;
 mod horizon;
@@ -14,6 +15,7 @@ mod in_flight;
 mod leaders;
 mod observer;
 mod outline;
+mod resend;
 mod simplex;
 mod timer;
 mod votes;
@@ -28,8 +30,7 @@ use crate::{
     mempool::Mempool,
     net::{
         budget::Budgets,
-        bundling::{Bundle, Bundled, Urgency},
-        link_pair::LinkBlocker,
+        lane::{LinkBlocker, Sending},
         links::RawChannel,
     },
     secrets::Keyring,
@@ -56,14 +57,17 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use horizon::Horizon;
 use leaders::Leaders;
 use observer::{Observer, Shortcut};
-use septet_follower::{Chain, Head, Node, runtime::Runtime};
-use septet_ledger::{Affairs, Progress};
+use resend::OpenVotes;
+use septet_follower::{
+    Chain, Head, Node,
+    runtime::{Reader, Runtime},
+};
+use septet_ledger::{Affairs, Progress, Site};
 use simplex::{EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
-use timer::ViewTimer;
+use timer::{Surroundings, ViewTimer};
 
-type Sender<E> = crate::net::lane::Sending<E>;
-type EpochChannels<E> = [(SubSender<Sender<E>>, SubReceiver<PublicKey>); 3];
+type EpochChannels = [(SubSender<Sending>, SubReceiver<PublicKey>); 3];
 
 /// Vote journals of so many epochs before the stored one are looked for and removed at start.
 const STALE_JOURNALS: u64 = 8;
@@ -81,7 +85,7 @@ pub struct Consensus<E: Runtime> {
     pub finalizations: Arc<Finalizations>,
     pub likely: Arc<Likely>,
     pub budgets: Arc<Budgets>,
-    pub bundle: Arc<Bundle>,
+    pub links_made: Reader<BTreeMap<Site, u64>>,
     pub health: Arc<PeerHealth>,
     pub keyring: Arc<Keyring>,
     pub blocks: Arc<Blocks>,
@@ -93,7 +97,7 @@ pub struct Consensus<E: Runtime> {
 
 impl<E: Runtime> Consensus<E> {
     /// Runs an engine for each epoch in which this incarnation is in force.
-    pub async fn run(self, channels: [RawChannel<E>; 3]) -> anyhow::Result<()> {
+    pub async fn run(self, channels: [RawChannel; 3]) -> anyhow::Result<()> {
         // An engine cuts off any peer that sends it a message of another epoch.
         let mut muxes = channels.map(|(sender, receiver)| {
             let (muxer, handle) = Muxer::new(self.ctx.child("mux"), sender, receiver);
@@ -105,10 +109,11 @@ impl<E: Runtime> Consensus<E> {
             _ = self.follow_to_rejoin() => {},
         }
 
+        self.health.note_started();
         let health = self.health.clone();
         self.ctx.child("probe").spawn(move |ctx| async move { health.probe_disk(ctx).await });
         let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
-        let mut ahead: Option<(u64, EpochChannels<E>)> = None;
+        let mut ahead: Option<(u64, EpochChannels)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
             let (Head { progress, affairs, .. }, stored_epoch) =
@@ -127,6 +132,7 @@ impl<E: Runtime> Consensus<E> {
                     let engine = self.engine((&progress, &affairs), scheme, sections, channels);
                     engines.insert(epoch, (engine, alarm));
                 } else {
+                    self.mempool.begin_term(None);
                     self.observe(&progress, &affairs, channels);
                 }
             }
@@ -188,14 +194,15 @@ impl<E: Runtime> Consensus<E> {
     }
 
     /// Follows the epoch of `progress` without a vote, until it has ended.
-    fn observe(&self, progress: &Progress, affairs: &Affairs, channels: EpochChannels<E>) {
+    fn observe(&self, progress: &Progress, affairs: &Affairs, channels: EpochChannels) {
         let (epoch, [votes, proofs, _]) = (progress.epoch, channels);
         let (head, blocks) = (self.chain.head.clone(), self.blocks.clone());
         let finalizations = self.finalizations.clone();
+        let likely = self.node.timing.fences_early().then(|| self.likely.clone());
         let scheme = Scheme::verifier(&progress.anchor, &affairs.roster);
         self.ctx.child("observer").spawn(move |ctx| async move {
             select! {
-                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &finalizations)) => {},
+                _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &finalizations), likely.as_deref()) => {},
                 _ = head.until(|head| head.progress.epoch > epoch) => {},
             }
         });
@@ -233,22 +240,33 @@ impl<E: Runtime> Consensus<E> {
         (progress, affairs): (&Progress, &Affairs),
         scheme: Scheme,
         sections: Sections<E>,
-        [votes, certificates, repairs]: EpochChannels<E>,
+        [votes, certificates, repairs]: EpochChannels,
     ) -> Handle<()> {
         let (epoch, timing) = (progress.epoch, &self.node.timing);
-        tracing::info!(epoch, height = progress.height, not_leading = ?Vec::from_iter(affairs.schedule.out()), "voting");
-        let leaders = Leaders::new(&self.chain.head, epoch, affairs, scheme.participants());
-        let timer = Arc::new(ViewTimer::new(
-            self.node.clone(),
-            self.chain.clone(),
-            self.dates.clone(),
-            self.budgets.clone(),
-            self.health.clone(),
-            leaders.clone(),
+        tracing::info!(
             epoch,
-        ));
+            height = progress.height,
+            leader = affairs.schedule.leader(1),
+            "voting"
+        );
+        let leaders = Leaders::new(&self.chain.head, epoch, affairs, scheme.participants());
+        let around = Surroundings {
+            node: self.node.clone(),
+            chain: self.chain.clone(),
+            dates: self.dates.clone(),
+            budgets: self.budgets.clone(),
+            health: self.health.clone(),
+            mempool: self.mempool.clone(),
+        };
+        let timer = Arc::new(ViewTimer::new(around, leaders.clone(), epoch));
+        if let Some(last) = self.blocks.get(&progress.anchor) {
+            self.health.pacemaker(|it| it.note_last_block(last.round()));
+        }
         let ctx = self.ctx.child("epoch").with_attribute("number", epoch);
-        let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer);
+        let parts = ((self.node.clone(), self.blocks.clone()), (leaders.clone(), timer.clone()));
+        let open_votes = Arc::new(OpenVotes::new(parts.0, parts.1, epoch));
+        let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, &open_votes);
+        let (sender, links_made) = (votes.0.clone(), self.links_made.clone());
         // After a rejoin, fewer than f + 1 signers of the last certificate may be left.
         let rejoined_view = scheme.rejoined_view().unwrap_or(0);
         let horizon =
@@ -257,10 +275,7 @@ impl<E: Runtime> Consensus<E> {
         let outlet = Outlet::new(sections.clone(), &scheme);
         let repairs = (outlet.sender(Channel::Repairs, repairs.0), horizon.repairs(repairs.1));
         let certificates = (
-            outlet.sender(
-                Channel::Certificates,
-                Bundled(certificates.0, self.bundle.clone(), Urgency::Soon),
-            ),
+            outlet.sender(Channel::Certificates, certificates.0),
             horizon.certificates(certificates.1),
         );
         let floor = self.finalizations.floor(&mut ctx.child("floor"), progress, &scheme);
@@ -270,10 +285,7 @@ impl<E: Runtime> Consensus<E> {
         let (finalizations, identity) = (self.finalizations.clone(), self.node.identity);
         let certificates =
             (certificates.0, Reminder { inner, finalizations, identity, epoch, view: 0 });
-        let votes = (
-            outlet.sender(Channel::Votes, Bundled(votes.0, self.bundle.clone(), Urgency::Now)),
-            votes.1,
-        );
+        let votes = (outlet.sender(Channel::Votes, votes.0), votes.1);
         let config = Config {
             scheme: scheme.noting(sections.unsent()),
             elector: leaders,
@@ -303,16 +315,18 @@ impl<E: Runtime> Consensus<E> {
         };
         let chain = self.chain.clone();
         let ctx = EngineRuntime::new(ctx.child("simplex"), timer, sections.clone());
-        // As a child of the engine's context, this task ends with the engine.
+        // As children of the engine's context, these tasks end with the engine.
+        ctx.child("resend")
+            .spawn(|ctx| async move { open_votes.resend(&ctx, sender, links_made).await });
         ctx.child("flushes").spawn(|_| async move { sections.run(&chain).await });
         Engine::new(ctx, config).start(votes, certificates, repairs)
     }
 }
 
-async fn open<E: Runtime>(
-    [votes, certificates, repairs]: &mut [MuxHandle<Sender<E>>; 3],
+async fn open(
+    [votes, certificates, repairs]: &mut [MuxHandle<Sending>; 3],
     epoch: u64,
-) -> anyhow::Result<EpochChannels<E>> {
+) -> anyhow::Result<EpochChannels> {
     let opened = futures::try_join!(
         votes.register(epoch),
         certificates.register(epoch),

@@ -3,11 +3,16 @@
 //! A candidate then executes the block that puts it in force at the same time as the voters, and
 //! not only once that block is sealed. With two hostile sites the next epoch needs its vote. A
 //! replaced incarnation goes on fencing in time, so its last queries are answered unmarked.
+//!
+//! Both hold leases, so every version waits for their fences. They therefore fence a block early, as
+//! soon as f + 1 voters have accepted it. One of those is honest, and has checked its size and cost.
 
-use super::Blocks;
+use super::{Blocks, Likely};
 use crate::votes::{Finalization, Finalizations, Scheme};
 use commonware_codec::{Decode, DecodeExt};
-use commonware_consensus::simplex::types::{Attributable, Certificate, Finalize, Proposal, Vote};
+use commonware_consensus::simplex::types::{
+    Attributable, Certificate, Finalize, Notarize, Proposal, Vote,
+};
 use commonware_cryptography::{
     certificate::{Scheme as _, Verifier as _},
     ed25519::PublicKey,
@@ -18,7 +23,8 @@ use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Quorum as _};
 use rand_core::CryptoRng;
-use septet_protocol::Identity;
+use septet_ledger::Terms;
+use septet_protocol::{Identity, leases::Ballot};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
@@ -28,7 +34,7 @@ use std::{
 
 /// Finalize votes that are kept from each voter. One that is further ahead of the others has
 /// usually sent a certificate too.
-const MAX_VOTES: usize = 4;
+const MAX_VOTES: usize = Terms::STABLE.window as usize;
 
 /// An engine's channel for certificates, which tells [`Blocks`] of each finalization first.
 ///
@@ -85,6 +91,8 @@ pub struct Observer<R> {
     epoch: u64,
     finalized_view: u64,
     votes: BTreeMap<Participant, VecDeque<Finalize<Scheme, Digest>>>,
+    /// The latest blocks that each voter has accepted, as far as that was news.
+    accepted: BTreeMap<Participant, VecDeque<Proposal<Digest>>>,
     /// They have sent a forgery. This is the thread that votes, so nothing more of theirs is verified.
     forgers: BTreeSet<Identity>,
 }
@@ -98,23 +106,33 @@ impl<R: CryptoRng> Observer<R> {
             epoch,
             finalized_view: 0,
             votes: BTreeMap::new(),
+            accepted: BTreeMap::new(),
             forgers: BTreeSet::new(),
         }
     }
 
-    /// Passes each finalization on, until the links close.
+    /// Passes each finalization on, until the links close. It fences early if it is given the `likely` blocks.
     pub async fn run(
         mut self,
         mut votes: impl Receiver,
         mut proofs: impl Receiver,
         (blocks, finalizations): (&Blocks, &Finalizations),
+        likely: Option<&Likely>,
     ) {
         let limits = self.scheme.certificate_codec_config();
         loop {
             let finalized = select! {
                 message = votes.recv() => {
                     let Ok((from, bytes)) = message else { return };
-                    Vote::decode(bytes).ok().and_then(|vote| self.on_vote(from[..].try_into().ok()?, vote))
+                    let (Ok(from), Ok(vote)) = (from[..].try_into(), Vote::decode(bytes)) else { continue };
+                    if let (Vote::Notarize(vote), Some(likely)) = (&vote, likely)
+                        && self.completes_acceptance(from, vote)
+                        && let Some(held) = blocks.offered(&vote.proposal.payload.0)
+                    {
+                        likely.add(&held);
+                        blocks.ballots.note(Ballot::Accepted(held.round(), held.digest));
+                    }
+                    self.on_vote(from, vote)
                 },
                 message = proofs.recv() => {
                     let Ok((from, bytes)) = message else { return };
@@ -129,6 +147,26 @@ impl<R: CryptoRng> Observer<R> {
                 blocks.finalize(self.epoch, self.finalized_view, payload.0);
             }
         }
+    }
+
+    /// Whether exactly f + 1 voters have accepted its block with this vote.
+    fn completes_acceptance(&mut self, from: Identity, vote: &Notarize<Scheme, Digest>) -> bool {
+        let needed = self.scheme.participants().max_faults::<N3f1>() as usize + 1;
+        let has_accepted = |of_voter: &&VecDeque<_>| of_voter.contains(&vote.proposal);
+        let before = self.accepted.values().filter(has_accepted).count();
+        let is_repeated = self.accepted.get(&vote.signer()).filter(has_accepted).is_some();
+        let verify = |rng: &mut R, scheme: &Scheme| vote.verify(rng, scheme, &Sequential);
+        if before >= needed
+            || is_repeated
+            || !self.is_news(&vote.proposal)
+            || !self.is_genuine(from, verify)
+        {
+            return false;
+        }
+        let of_voter = self.accepted.entry(vote.signer()).or_default();
+        of_voter.truncate(MAX_VOTES - 1);
+        of_voter.push_front(vote.proposal.clone());
+        before + 1 == needed
     }
 
     /// Returns the finalization that this vote completes, if any.
@@ -187,7 +225,7 @@ mod tests {
 
     #[test]
     fn a_replica_that_has_rejoined_only_nullifies_where_it_may_have_voted_before() {
-        use commonware_consensus::simplex::types::{Notarize, Nullify};
+        use commonware_consensus::simplex::types::Nullify;
         let (roster, key) = (Log::new(1, 0).affairs().roster.clone(), PrivateKey::from_seed(1));
         let scheme = Scheme::signer(&[0; 32], &roster, 1, key.into()).unwrap();
         let scheme = scheme.rejoined_in(Some(Standstill { terms: Terms::ROTATING, round: (0, 9) }));
@@ -204,13 +242,41 @@ mod tests {
         assert_eq!([8, 9, 10, 11].map(votes), [[false; 3], nullifies, nullifies, [true; 3]]);
     }
 
-    #[test]
-    fn only_five_sites_genuine_votes_of_this_epoch_finalize_a_block() {
+    fn key(site: Site) -> Arc<PrivateKey> {
+        Arc::new(PrivateKey::from_seed(site.into()))
+    }
+
+    fn roster() -> Roster {
         let mut roster = Roster::clone(&Log::new(1, 0).affairs().roster);
-        let key = |site: Site| Arc::new(PrivateKey::from_seed(site.into()));
         for card in &mut roster.sites {
             card.member.voting_key.copy_from_slice(&key(card.id).public_key());
         }
+        roster
+    }
+
+    #[test]
+    fn only_three_sites_genuine_votes_for_one_block_get_it_fenced_early() {
+        let roster = roster();
+        let completing = |votes: &[(Site, Site, u8)]| {
+            let mut observer = Observer::new(rand::rng(), Scheme::verifier(&[0; 32], &roster), 3);
+            Vec::from_iter((0..votes.len()).filter(|at| {
+                let ((site, signer, block), round) =
+                    (votes[*at], Round::new(Epoch::new(3), View::new(1)));
+                let scheme = Scheme::signer(&[0; 32], &roster, site, key(signer)).unwrap();
+                let proposal = Proposal::new(round, View::zero(), Digest([block; 32]));
+                observer
+                    .completes_acceptance([signer; 32], &Notarize::sign(&scheme, proposal).unwrap())
+            }))
+        };
+        assert_eq!(completing(&[(1, 1, 1), (2, 2, 1), (3, 3, 1), (4, 4, 1)]), [2]);
+        for third in [(2, 2, 1), (3, 2, 1), (3, 3, 2)] {
+            assert_eq!(completing(&[(1, 1, 1), (2, 2, 1), third]), [0; 0], "{third:?}");
+        }
+    }
+
+    #[test]
+    fn only_five_sites_genuine_votes_of_this_epoch_finalize_a_block() {
+        let roster = roster();
         let vote = |epoch, (site, signer)| {
             let round = Round::new(Epoch::new(epoch), View::new(1));
             let scheme = Scheme::signer(&[0; 32], &roster, site, key(signer)).unwrap();

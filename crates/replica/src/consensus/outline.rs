@@ -26,8 +26,7 @@ const LOOKUPS_AT_ONCE: usize = 128;
 
 /// Whether the block is mostly updates, and TCP may take longer over them than timeouts allow.
 pub fn is_large_and_far(held: &Held, timing: &Timing) -> bool {
-    let is_far = 2 * timing.delay > timing.slack;
-    is_far && held.block.update_bytes() > MIN_BLOCK_BYTES.max(held.bytes / 2)
+    timing.is_far() && held.block.update_bytes() > MIN_BLOCK_BYTES.max(held.bytes / 2)
 }
 
 /// The outline of a leader's block, unless the block itself is as quick.

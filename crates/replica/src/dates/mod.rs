@@ -184,20 +184,6 @@ impl Dates {
             && self.range_of(time_ms) == DateRange::Plausible
     }
 
-    /// Whether it votes only for blocks that show such a stall, and that sign and execute nothing.
-    ///
-    /// Rule: a benched site does not wait to say a date that it would give up at once. It gets its
-    /// turns back only by a block that is executed.
-    fn waits_for_stall(&self, time_ms: u64) -> bool {
-        self.knows_of_missed_stall(time_ms) && {
-            let own = self.own_block(time_ms);
-            self.chain.head.with(|head| {
-                head.affairs.schedule.out().all(|site| site != own.leader)
-                    || head.progress.clock.insists_on_stall(&own)
-            })
-        }
-    }
-
     fn range_of(&self, date_ms: u64) -> DateRange {
         let own = self.own_block(date_ms);
         self.chain.head.with(|head| head.progress.clock.range_by_leader(&own))
@@ -248,7 +234,7 @@ impl Dates {
             || self.chain.head.with(|head| head.progress.clock.has_missed_stall(block));
         let accepts = is_timely
             && self.may_follow(block.time_ms, &block.mandates)
-            && (!self.waits_for_stall(block.time_ms) || (block.is_idle() && shows_stall()));
+            && (!self.knows_of_missed_stall(block.time_ms) || (block.is_idle() && shows_stall()));
         if !accepts {
             self.quorum.note_refusal(self.chain.head.with(|head| head.progress.height));
         }

@@ -61,15 +61,12 @@ impl DateQuorum {
         self.recent(uptime_ms).values().filter(|it| it.accepts.contains(&site)).count()
     }
 
-    /// The sites that accept a date which `quorum` sites accept, of a leader that is not `benched`.
-    fn members(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> BTreeSet<Site> {
+    /// The sites that accept a date which `quorum` sites accept.
+    fn members(&self, quorum: usize, uptime_ms: u64) -> BTreeSet<Site> {
         let mut reports = self.recent(uptime_ms);
         let voters = |leader| reports.values().filter(|it| it.accepts.contains(&leader)).count();
-        let can_lead = |site: &&Site| {
-            !benched.contains(site)
-                && reports[site].accepts.contains(site)
-                && voters(**site) >= quorum
-        };
+        let can_lead =
+            |site: &&Site| reports[site].accepts.contains(site) && voters(**site) >= quorum;
         let leaders: BTreeSet<Site> = reports.keys().filter(can_lead).copied().collect();
         if !reports.values().any(|report| report.holds_order) {
             reports.retain(|_, report| !report.accepts.is_disjoint(&leaders));
@@ -105,12 +102,9 @@ pub async fn run(
             quorum.hear(dates.node.site, report.clone(), now_ms);
             gossip.broadcast(&Gossip::Date(report));
         }
-        let (height, benched) = dates
-            .chain
-            .head
-            .with(|head| (head.progress.height, Vec::from_iter(head.affairs.schedule.out())));
+        let height = dates.chain.head.with(|head| head.progress.height);
         let has_refused = refuses_own || *quorum.refused_at.lock() == Some(height);
-        let members = quorum.members(dates.node.cluster.quorum(), &benched, now_ms);
+        let members = quorum.members(dates.node.cluster.quorum(), now_ms);
         let is_lacking = has_refused && !members.contains(&dates.node.site);
         if is_lacking != quorum.is_lacking.get() {
             quorum.is_lacking.set(is_lacking);
@@ -131,8 +125,8 @@ mod tests {
     use crate::dates::is_near;
 
     impl DateQuorum {
-        fn exists(&self, quorum: usize, benched: &[Site], uptime_ms: u64) -> bool {
-            !self.members(quorum, benched, uptime_ms).is_empty()
+        fn exists(&self, quorum: usize, uptime_ms: u64) -> bool {
+            !self.members(quorum, uptime_ms).is_empty()
         }
     }
 
@@ -149,26 +143,25 @@ mod tests {
     #[test]
     fn dates_that_voters_refuse_make_no_quorum() {
         let spread = |ms: u64| exchanged(&[0, 0, 0, ms, 2 * ms, 2 * ms, 2 * ms]);
-        assert!(spread(10_000).exists(5, &[], 0));
-        assert!(!spread(10_001).exists(5, &[], 0));
-        assert!(!spread(11_800).exists(5, &[], 0));
-        assert!(!spread(10_000).exists(5, &[4], 0), "the only site near enough never leads");
+        assert!(spread(10_000).exists(5, 0));
+        assert!(!spread(10_001).exists(5, 0));
+        assert!(!spread(11_800).exists(5, 0));
     }
 
     #[test]
     fn a_site_with_a_wrong_date_is_no_member_of_the_others_quorum() {
         let quorum = exchanged(&[0, 0, 60_000, 0, 0, 10_000]);
-        assert!(quorum.members(5, &[], 0).into_iter().eq([1, 2, 4, 5, 6]));
+        assert!(quorum.members(5, 0).into_iter().eq([1, 2, 4, 5, 6]));
     }
 
     #[test]
     fn five_sites_that_are_up_must_accept_one_leader_unless_an_order_waits() {
         let quorum = exchanged(&[0, 0, 0, 0, 0, u64::MAX]);
-        assert!(quorum.exists(5, &[1, 2], 9));
-        assert!(!quorum.exists(5, &[], REPORT_LIFETIME_MS));
+        assert!(quorum.exists(5, 9));
+        assert!(!quorum.exists(5, REPORT_LIFETIME_MS));
         quorum.hear(5, DateReport::default(), 0);
-        assert!(!quorum.exists(5, &[], 0));
+        assert!(!quorum.exists(5, 0));
         quorum.hear(5, DateReport { holds_order: true, ..DateReport::default() }, 0);
-        assert!(quorum.exists(5, &[], 0));
+        assert!(quorum.exists(5, 0));
     }
 }

@@ -273,20 +273,18 @@ fn a_site_knows_of_a_stall_that_begins_before_a_power_cut_is_believed() {
 
 /// The clocks were 13 hours ahead, and the log stood still for 100 s, which only this site has seen.
 /// The clocks are then set back to `hidden_ms` before the true date.
-fn votes_after_a_step(is_benched: bool, is_rebooted: bool, hidden_ms: u64) -> bool {
+fn votes_after_a_step(is_rebooted: bool, hidden_ms: u64) -> bool {
     const STALL_MS: u64 = 100_000;
     let uptime = Duration::from_millis(DAY_MS + STALL_MS);
     let (replica, mut log) = (Replica::for_test_at(0, uptime), Log::new(1, 1));
-    let (time_ms, site) = (replica.node.date_ms(), replica.node.site);
+    let time_ms = replica.node.date_ms();
     log.time_ms = time_ms - STALL_MS + hidden_ms;
     log.make_key();
     for leader in (1..=7).chain(1..=7) {
         log.append(|it| {
             (it.leader, it.uptime_ms, it.sign_more) = (leader, DAY_MS, true);
-            it.accusations.extend(is_benched.then_some((site, 10)));
         });
     }
-    assert_eq!(log.affairs().schedule.out().eq([site]), is_benched);
     log.time_ms += 13 * 3_600_000;
     log.append(|it| (it.leader, it.uptime_ms, it.sign_more) = (1, DAY_MS, true));
     replica.follower.tip.head.set(Head::of(log.state()));
@@ -299,15 +297,14 @@ fn votes_after_a_step(is_benched: bool, is_rebooted: bool, hidden_ms: u64) -> bo
 }
 
 #[test]
-fn a_benched_site_does_not_wait_for_its_turn_to_give_up_a_step_of_the_clocks() {
-    assert!(!votes_after_a_step(false, false, 0) && !votes_after_a_step(true, false, 100_000));
-    assert!(votes_after_a_step(true, false, 0), "beside two hostile sites, no update is saved");
+fn a_site_withholds_its_vote_until_it_has_reported_a_stall_that_it_alone_has_seen() {
+    assert!(!votes_after_a_step(false, 0) && !votes_after_a_step(false, 100_000));
 }
 
 /// It cannot tell the step from a power cut, and an expired update could take effect.
 #[test]
-fn one_that_was_rebooted_since_it_last_led_waits_for_its_turn() {
-    assert!(!votes_after_a_step(true, true, 0));
+fn so_does_one_that_was_rebooted_since_its_last_report() {
+    assert!(!votes_after_a_step(true, 0));
 }
 
 /// The clocks were stepped back, and the log has stood still for the two hours since.

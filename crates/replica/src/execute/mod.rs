@@ -5,8 +5,11 @@
 //! may come in from the side at any time, and then takes the place of this replica's own work.
 
 mod helper;
+mod lag;
 mod rehearsing;
 mod speculations;
+#[cfg(test)]
+mod tests;
 
 use crate::{
     attempt::{ExecutionFailed, attempt},
@@ -20,18 +23,19 @@ use crate::{
 use anyhow::Context as _;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use helper::{Helper, MIN_ENTRIES};
+use helper::{ASSEMBLING, EXECUTING, Helper, MIN_ENTRIES};
+use lag::Lag;
 use rehearsing::Rehearser;
 use septet_follower::{
     Head, Node, Tip,
     meter::Stage,
     runtime::Runtime,
-    store::ToStore,
-    sync::{History, deltas::Fetched},
+    store::{MAX_QUEUED_BATCHES, ToStore},
+    sync::{History, Transfers, deltas::Fetched},
 };
 use septet_ledger::{
-    Executed, Finalized, Ledger, Period, ProblemKind, Rehearsal, Roster, State, Step, Unsealed,
-    Version, update::Verified,
+    Block, Executed, Finalized, Ledger, Period, ProblemKind, Rehearsal, Roster, State, Step,
+    Unsealed, Version, contained, update::Verified,
 };
 use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
@@ -43,6 +47,9 @@ use tokio::sync::{mpsc, oneshot};
 /// No block is executed while this many versions, or signatures, are on their way.
 const MAX_VERSIONS: usize = 128;
 const MAX_SIGNATURES: usize = 32_768;
+/// In the first signing: what eight cores sign during both rounds between continents.
+const MAX_FIRST_SIGNATURES: usize = 4 * MAX_SIGNATURES;
+const BATCH_AS_UPDATES: usize = 512;
 
 /// The neighbouring stages.
 pub struct Stages<E> {
@@ -56,11 +63,14 @@ pub struct Stages<E> {
     pub keyring: Arc<Keyring>,
     pub signer: Arc<Signer<E>>,
     pub history: Arc<History>,
+    pub transfers: Arc<Transfers>,
     pub store: mpsc::Sender<ToStore>,
 }
 
 pub struct Pipeline<E> {
+    ctx: E,
     stages: Stages<E>,
+    lag: Lag,
     ledger: Ledger,
     speculations: Speculations,
     rehearser: Rehearser,
@@ -113,6 +123,8 @@ impl<E: Runtime> Pipeline<E> {
             sealed: state,
             batches: FuturesUnordered::new(),
             unnoted: None,
+            lag: Lag::default(),
+            ctx,
         }
     }
 
@@ -123,7 +135,8 @@ impl<E: Runtime> Pipeline<E> {
     ) -> anyhow::Result<()> {
         let mut next = None;
         loop {
-            let (has_room, is_signing) = (self.has_room(), !self.batches.is_empty());
+            let is_outrun = self.is_outrun(next.as_ref());
+            let (has_room, is_signing) = (self.has_room() && !is_outrun, !self.batches.is_empty());
             let (likely, last) = (self.stages.likely.clone(), *self.ledger.progress());
             let follows = |held: &Held| self.speculations.can_add(held, &last);
             let may_rehearse =
@@ -149,6 +162,7 @@ impl<E: Runtime> Pipeline<E> {
                 held = only_if(may_rehearse, likely.take(&last, follows)) => {
                     self.rehearse(held)?;
                 },
+                _ = only_if(is_outrun, async { self.ctx.sleep(lag::LOOK_AGAIN).await }) => {},
             }
             if let Some(lineup) = self.unnoted.take() {
                 let proof = self.stages.outage.proof_of_handover_to(&lineup);
@@ -162,7 +176,25 @@ impl<E: Runtime> Pipeline<E> {
 
     fn has_room(&self) -> bool {
         let signatures: usize = self.signing.iter().map(|s| s.executed.zone.messages().len()).sum();
-        self.signing.len() + self.sealing.len() < MAX_VERSIONS && signatures < MAX_SIGNATURES
+        let most = if self.ledger.progress().renewal.whole {
+            MAX_SIGNATURES
+        } else {
+            MAX_FIRST_SIGNATURES
+        };
+        self.signing.len() + self.sealing.len() < MAX_VERSIONS && signatures < most
+    }
+
+    /// Whether the `next` block is left for a fetched version to cover. [`lag`] has the rule.
+    fn is_outrun(&mut self, next: Option<&Queued>) -> bool {
+        let Stages { node, transfers, .. } = &self.stages;
+        let (now, held) = (node.meter.now(), next.map(|(_, held, _)| held));
+        let held = held.filter(|it| it.block.height > self.ledger.progress().height);
+        let late = held.filter(|it| lag::is_late(it, node.timing.backlog, now));
+        if transfers.is_late.get() != late.is_some() {
+            transfers.is_late.set(late.is_some());
+        }
+        let is_covered = late.is_some_and(|it| it.block.height <= transfers.sealed_by_peers.get());
+        self.lag.rests(is_covered, self.sealed.height(), now)
     }
 
     /// In a backlog, a block's updates are checked while the one before it is executed. Under
@@ -184,12 +216,13 @@ impl<E: Runtime> Pipeline<E> {
         let parent = self.speculations.parent_of(&held.block);
         let fork = parent.map_or_else(|| self.ledger.fork(), Rehearsal::fork);
         let (mempool, hooks, its) = (mempool.clone(), node.hooks.clone(), held.clone());
+        let (pool, entries) = EXECUTING.after(&self.signed, work_in(&held.block));
         let work = move || {
             let checked = mempool.checked(&its);
             let rehearse = || fork.rehearse(&its.block, its.digest, |at| checked[at].clone());
-            attempt(&*hooks, &its.block, rehearse).ok()
+            attempt(&*hooks, &its.block, || pool.spread(entries, rehearse)).ok()
         };
-        if held.block.updates.len() < rehearsing::MIN_UPDATES {
+        if work_in(&held.block) < rehearsing::MIN_UPDATES {
             return self.speculate((held, work()));
         }
         self.rehearser.begin(held, work);
@@ -258,8 +291,9 @@ impl<E: Runtime> Pipeline<E> {
             }
             None => {
                 let checked = checked.unwrap_or_else(|| mempool.checked(held));
+                let (pool, entries) = EXECUTING.after(&self.signed, work_in(block));
                 let execute = || self.ledger.execute(finalized, |at| checked[at].clone());
-                attempt(&*node.hooks, block, execute)?
+                attempt(&*node.hooks, block, || pool.spread(entries, execute))?
             }
         };
         node.meter.updates.inc_by(block.updates.len() as u64);
@@ -332,9 +366,10 @@ impl<E: Runtime> Pipeline<E> {
             let (before, executed, hooks) =
                 (self.signed.clone(), executed.clone(), self.stages.node.hooks.clone());
             let assemble = move || {
-                let unsealed = helper::spread(entries, || {
+                let unsealed = contained::run(|| {
                     hooks.assemble(&executed);
-                    before.assemble(&executed, &signatures)
+                    let (pool, entries) = ASSEMBLING.after(&before, entries);
+                    pool.spread(entries, || before.assemble(&executed, &signatures))
                 });
                 unsealed.ok_or(ExecutionFailed { height })
             };
@@ -437,8 +472,17 @@ impl<E: Runtime> Pipeline<E> {
         self.sealed = version.state().clone();
         tip.sealed.set(Some(version.clone()));
         // The store's own task reports its failure.
+        if !version.seal().claim.whole {
+            let _ =
+                store.reserve_many(store.max_capacity().saturating_sub(MAX_QUEUED_BATCHES)).await;
+        }
         let _ = store.send(ToStore { version, step }).await;
     }
+}
+
+/// About how many updates take as long to execute.
+fn work_in(block: &Block) -> usize {
+    block.updates.len() + if block.sign_more { BATCH_AS_UPDATES } else { 0 }
 }
 
 fn entries_of(executed: &Executed) -> usize {

@@ -4,10 +4,9 @@
 //! Rule: both use the voting key. An attacker who moves never has f + 1 of one key period.
 
 use crate::secrets::Keyring;
-use commonware_utils::sync::Mutex;
 use domain::base::iana::Rcode;
 use ed25519_dalek::SigningKey;
-use septet_follower::{Milestone, Node};
+use septet_follower::{Milestone, Node, runtime::Mutex};
 use septet_ledger::{
     SizeClaim, Version,
     update::acknowledgment::{self, Acknowledgment, Finding, Room, SealedRoster, TreeSignature},
@@ -102,7 +101,7 @@ impl AckSigner {
         let (Node { cluster, site, .. }, version) = (&*self.node, self.stored.get()?);
         let state = version.state();
         let key = self.keyring.statement_key(*site, &state.affairs.roster)?;
-        let bytes = septet_follower::store::image_bytes([&state.zone, &state.books]);
+        let bytes = septet_follower::store::state_bytes(state);
         Some(with_clean_stack(|| SizeClaim::sign(cluster, &version, *site, bytes, &key)))
     }
 
@@ -110,7 +109,7 @@ impl AckSigner {
     pub fn sign_statement(&self, digest: Hash) -> Option<Vec<u8>> {
         let mut verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
         self.sign(vec![(digest, None, &mut verdict)]);
-        verdict.option.map(|(_, signed)| signed)
+        verdict.option.map(|(_, signed)| signed.into())
     }
 
     /// Its word that `version` is [its newest](acknowledgment::newest_digest), with the keys of that.

@@ -10,8 +10,8 @@ use super::{
     fingerprint,
     pool::{Pending, Pool, Unchecked, Waiter},
     response::{
-        Answer, Reply, Unknown, is_for_stranger, judge, judge_before_key, judge_dates,
-        judge_outcome, judge_under_earlier_key, judge_unsigned,
+        Answer, Unknown, is_for_stranger, judge, judge_before_key, judge_dates, judge_outcome,
+        judge_under_earlier_key, judge_unsigned,
     },
 };
 use bytes::Bytes;
@@ -20,17 +20,24 @@ use septet_ledger::{
     update::{Refusal, Request, Verified, acknowledgment},
 };
 use septet_protocol::timing::OUTCOME_WAIT_MS;
-use septet_server::{Dated, Prospect, Stakes};
+use septet_server::{Dated, Prospect, ReplyTo, Stakes};
 use septet_zone::Owner;
 use std::sync::Arc;
-use tokio::sync::oneshot;
 
 /// Whoever hands in the last update of so many checks them all, which takes about a millisecond.
 const MAX_UNCHECKED: usize = 64;
 /// The same if they have so many bytes.
 const MAX_UNCHECKED_BYTES: usize = 24 << 10;
-/// A peer's updates are checked so many at a time, so a forgery wastes no more checks than that.
+/// So many of a peer's updates are checked at first, and then as many again as were genuine. So a
+/// forgery wastes no more checks than that.
 const GOSSIP_BATCH: usize = 8;
+
+/// Clients' updates, in their order.
+#[derive(Default)]
+pub struct Batch {
+    updates: Vec<Unchecked>,
+    bytes: usize,
+}
 
 /// An update that may enter the pool, if its registrar has signed it.
 struct Screened {
@@ -42,8 +49,8 @@ struct Screened {
 
 impl Mempool {
     /// Takes an update from a client. It waits unchecked, unless [`Self::check_waiting`] follows.
-    pub fn submit(&self, bytes: Bytes, now_ms: u64) -> oneshot::Receiver<Reply> {
-        let (enclosed, (sender, reply)) = (acknowledgment::asked_for(&bytes), oneshot::channel());
+    pub fn submit(&self, bytes: Bytes, sender: ReplyTo, now_ms: u64) {
+        let enclosed = acknowledgment::asked_for(&bytes);
         let waiter = Waiter {
             asked_at: self.node.meter.now(),
             give_up_ms: now_ms + OUTCOME_WAIT_MS,
@@ -54,19 +61,23 @@ impl Mempool {
             sender,
         };
         let update = Unchecked { bytes: enclosed.unwrap_or(bytes), waiter: Some(waiter) };
-        let batches = self.pool.update(|pool| {
-            pool.arrivals += 1;
-            pool.unchecked.push(update);
-            let bytes: usize = pool.unchecked.iter().map(|update| update.bytes.len()).sum();
-            (pool.unchecked.len() / MAX_UNCHECKED).max(bytes / MAX_UNCHECKED_BYTES)
-        });
+        let mut batch = self.unchecked.lock();
+        batch.bytes += update.bytes.len();
+        batch.updates.push(update);
+        let (count, bytes) = (batch.updates.len(), batch.bytes);
+        drop(batch);
+        if count == 1 {
+            self.pool.update(|pool| {
+                pool.arrivals += 1;
+                pool.batches.0 += 1;
+            });
+        }
         // While one thread checks a batch, the others go on reading, up to a second one.
-        match batches {
+        match (count / MAX_UNCHECKED).max(bytes / MAX_UNCHECKED_BYTES) {
             0 => {}
             1 => self.try_check_waiting(),
             _ => self.check_waiting(),
         }
-        reply
     }
 
     /// Whether a client has handed in this update, which still waits for its outcome.
@@ -74,8 +85,8 @@ impl Mempool {
         let (enclosed, _no_check_under_way) =
             (acknowledgment::asked_for(bytes), self.checking.lock());
         let bytes = enclosed.as_ref().unwrap_or(bytes);
-        self.pool.with(|pool| pool.unchecked.iter().any(|it| it.bytes == bytes))
-            || !self.asked_at(&[fingerprint(bytes)]).is_empty()
+        let is_unchecked = self.unchecked.lock().updates.iter().any(|it| it.bytes == bytes);
+        is_unchecked || !self.asked_at(&[fingerprint(bytes)]).is_empty()
     }
 
     /// The signature is not checked: a forgery takes no effect in any order.
@@ -118,27 +129,40 @@ impl Mempool {
     /// Admits or answers all updates that wait unchecked.
     pub fn check_waiting(&self) {
         let _in_order = self.checking.lock();
-        self.admit(self.pool.with(|pool| std::mem::take(&mut pool.unchecked)));
+        self.check_batch();
     }
 
     /// The same, for a task that must not wait for another thread's checks.
     pub(super) fn try_check_waiting(&self) {
         if let Some(_in_order) = self.checking.try_lock() {
-            self.admit(self.pool.with(|pool| std::mem::take(&mut pool.unchecked)));
+            self.check_batch();
+        }
+    }
+
+    fn check_batch(&self) {
+        let Batch { updates, .. } = std::mem::take(&mut *self.unchecked.lock());
+        if !updates.is_empty() {
+            self.admit(updates);
+            self.pool.with(|pool| pool.batches.1 += 1);
         }
     }
 
     /// Takes the updates that a peer has passed on. No honest peer passes on a forgery.
     pub(super) fn admit_gossip(&self, updates: &[Bytes]) {
-        let is_new = |bytes: &&Bytes| {
-            let fingerprint = fingerprint(bytes);
-            self.pool.with(|pool| !pool.index.contains_key(&fingerprint))
-        };
-        let mut new = updates.iter().filter(is_new).cloned().peekable();
-        while new.peek().is_some() {
-            let batch = new.by_ref().take(GOSSIP_BATCH);
-            let answers =
-                self.admit(batch.map(|bytes| Unchecked { bytes, waiter: None }).collect());
+        let mut new =
+            Vec::from_iter(acknowledgment::digests(updates.iter()).into_iter().zip(updates));
+        self.pool.with(|pool| new.retain(|(fingerprint, _)| !pool.index.contains_key(fingerprint)));
+        let (mut rest, mut genuine) = (&new[..], 0);
+        while !rest.is_empty() {
+            let batch;
+            (batch, rest) =
+                rest.split_at(genuine.clamp(GOSSIP_BATCH, MAX_UNCHECKED).min(rest.len()));
+            let unchecked = |(name, bytes): &(_, &Bytes)| {
+                (*name, Unchecked { bytes: Bytes::clone(bytes), waiter: None })
+            };
+            let (fingerprints, updates) = batch.iter().map(unchecked).unzip();
+            let answers = self.admit_named(updates, fingerprints);
+            genuine += answers.iter().filter(|it| it.is_none()).count();
             if answers.into_iter().flatten().any(is_for_stranger) {
                 return;
             }
@@ -147,11 +171,16 @@ impl Mempool {
 
     /// Gives each update's answer, unless it has entered the pool to wait for one. The senders of
     /// the others are told theirs.
-    pub(super) fn admit(&self, mut updates: Vec<Unchecked>) -> Vec<Option<Answer>> {
-        if updates.is_empty() {
-            return Vec::new();
-        }
+    pub(super) fn admit(&self, updates: Vec<Unchecked>) -> Vec<Option<Answer>> {
         let fingerprints = acknowledgment::digests(updates.iter().map(|update| &update.bytes));
+        self.admit_named(updates, fingerprints)
+    }
+
+    fn admit_named(
+        &self,
+        mut updates: Vec<Unchecked>,
+        fingerprints: Vec<Fingerprint>,
+    ) -> Vec<Option<Answer>> {
         let (exposed, known) = self.find_all(&fingerprints);
         let checked = self.check_all(&mut updates, known, exposed.as_deref());
         let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
@@ -186,7 +215,17 @@ impl Mempool {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
         };
         let obstacle = self.is_out_of_memory().then_some(Unknown::OutOfMemory);
-        let screen = |(update, known)| self.screen(update, known, exposed, obstacle);
+        let new = updates.iter().zip(&known).filter(|(_, known)| known.is_none());
+        let origin = &self.node.cluster.origin;
+        let mut parsed =
+            Request::parse_each(new.map(|(it, _)| it.bytes.clone()), origin).into_iter();
+        let screen = |(update, known): (&mut Unchecked, Option<Verified>)| {
+            let request =
+                known.as_ref().map(|it| Ok(it.request().clone())).or_else(|| parsed.next());
+            let request =
+                request.expect("each new one has one").map_err(|refusal| Ok(Err(refusal)))?;
+            self.screen((request, known), &mut update.waiter, exposed, obstacle)
+        };
         let screened: Vec<_> = updates.iter_mut().zip(known).map(screen).collect();
         let new = screened.iter().flatten().filter(|it| it.known.is_none());
         let new = new.map(|it| (it.request.clone(), it.account.registrar.public_key));
@@ -214,16 +253,11 @@ impl Mempool {
     /// Only the log can refuse it for good, and a sender who is told SERVFAIL comes back.
     fn screen(
         &self,
-        Unchecked { bytes, waiter }: &mut Unchecked,
-        known: Option<Verified>,
+        (request, known): (Request, Option<Verified>),
+        waiter: &mut Option<Waiter>,
         exposed: &State,
         obstacle: Option<Unknown>,
     ) -> Result<Screened, Answer> {
-        let (origin, refused) = (&self.node.cluster.origin, |refusal| Ok(Err(refusal)));
-        let request = match &known {
-            Some(update) => update.request().clone(),
-            None => Request::parse(bytes.clone(), origin).map_err(refused)?,
-        };
         if let Some(waiter) = waiter {
             waiter.stock = request.may_be_made_twice().then(|| request.clone());
         }

@@ -3,7 +3,7 @@
 use super::{
     Fingerprint, Held, Mempool,
     fairness::QUANTUM_US,
-    notice_fingerprint,
+    fingerprint, notice_fingerprint,
     pool::{ExecutedBlock, Pool},
     response::{judge, may_be_signed_by},
     window::{InFlight, Signers},
@@ -12,10 +12,12 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use septet_ledger::{
-    Block, BlockLimits, Capacity, Decided, Flaw, Level, Site, State, update::Request,
+    Block, BlockLimits, Capacity, Decided, Flaw, Level, Site, State, operators::Mandate,
+    update::Request,
 };
+use septet_protocol::encode;
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -24,24 +26,18 @@ use std::{
 pub(super) const NOTICE_BYTES: usize = Block::MAX_NOTICE_BYTES;
 /// A voter checks unknown signatures at random, until so many were good or more were forged.
 const SPOT_CHECKS: usize = 8;
-/// While a leader has less than this unsealed, it takes the updates of registrars with little waiting
-/// even if the window is full. Hostile leaders could otherwise keep it full, and all others out.
+/// While a block has less than this, it takes the updates of registrars with little waiting even if the
+/// window is full. Other registrars could otherwise keep it full, and them out.
 const RESERVED_US: u32 = 100_000;
 /// The same for registrars with more waiting and little in flight. The costliest update, if it is
 /// taken just below this, leaves some of the above.
 const RESERVED_FOR_BACKLOGS_US: u32 = 20_000;
 
+/// Of a leader's capacity for unsealed work, this much is only for registrars with little waiting.
+pub(super) const HEADROOM_US: u32 = 200_000;
+
 /// A refused attempt to create a name takes about this part of its cost.
 const REFUSAL_PART: u32 = 4;
-
-/// What a voter saw of a proposal.
-#[derive(Clone, Copy, Default)]
-pub struct Proposal {
-    /// Since when its leader has had an update to propose, as far as this replica can be sure.
-    pub had_work_since_ms: Option<u64>,
-    /// It has room for an update that its leader must have had, and lacks it.
-    pub censors: bool,
-}
 
 impl Mempool {
     /// Fills `block` with what is waiting and not among the `proposed`, which its unpublished
@@ -55,28 +51,34 @@ impl Mempool {
         own_us: u32,
     ) -> u64 {
         self.try_check_waiting();
-        let (affairs, signers) =
-            (self.chain.head.with(|h| h.affairs.clone()), Signers::of(&self.node, &self.chain));
+        self.drop_void_notices();
+        let signers = Signers::of(&self.node, &self.chain);
         let arrivals = self.pool.with(|pool| {
-            pool.notices.retain(|_, n| affairs.signer_of(&self.node.cluster, n).is_some());
             let notices =
                 pool.notices.values().filter(|n| !proposed.contains(&notice_fingerprint(n)));
             block.notices = up_to(notices.cloned(), Block::MAX_NOTICES, NOTICE_BYTES);
-            block.mandates = pool.mandates.clone();
-            block.hellos = pool.hellos.values().copied().collect();
+            let is_new = |it: &&Mandate| !proposed.contains(&fingerprint(&encode(it)));
+            block.mandates = pool.mandates.iter().filter(is_new).cloned().collect();
+            let hellos = pool.hellos.values().filter(|it| !proposed.contains(&fingerprint(*it)));
+            block.hellos = BTreeSet::from_iter(hellos.copied()).into_iter().collect();
             pool.arrivals
         });
-        // While the log is ahead of the date, no block wins votes without such an order. One that an
-        // ancestor holds only goes last, since a hostile leader may have spoilt its approvals there.
-        block.mandates.sort_by_cached_key(|it| {
-            let is_for_date = self.dates.may_take_date_back(it, self.node.date_ms());
-            (!is_for_date, proposed.contains(&it.proposal.id()))
-        });
+        // While the log is ahead of the date, no block wins votes without such an order.
+        let is_for_date = |it: &Mandate| self.dates.may_take_date_back(it, self.node.date_ms());
+        let mut mandates = self.mandates();
+        mandates.retain(is_for_date);
+        block.mandates.retain(|it| !is_for_date(it));
+        block.mandates.splice(..0, mandates);
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = self.dates.date_to_propose(parent_time_ms, &block.mandates);
         if !self.is_out_of_memory() {
-            let limits = self.limits_at(time_ms).beside(own_us + block.batch_cost_us());
-            block.updates = self.pool.with(|pool| pool.choose(proposed, signers, limits));
+            let (limits, capacity) =
+                (BlockLimits::at(time_ms).beside(block.batch_cost_us()), self.capacity());
+            let room_us = capacity.unsealed_us.saturating_sub(own_us);
+            block.updates = self.pool.with(|pool| {
+                let own = pool.own_capacity(capacity, block.batch_cost_us());
+                pool.choose(proposed, signers, limits.within(own), room_us)
+            });
         }
         self.add_raise(block, proposed);
         arrivals
@@ -128,119 +130,59 @@ impl Mempool {
 
     /// What a block that has won votes costs a replica at most.
     pub fn cost_us(&self, held: &Held) -> u32 {
-        let parse = |bytes: &Bytes| Request::parse(bytes.clone(), &self.node.cluster.origin);
-        let updates = held.block.updates.iter().flat_map(parse).map(|update| update.cost_us());
-        *held.cost_us.get_or_init(|| updates.fold(held.block.batch_cost_us(), u32::saturating_add))
+        *held.cost_us.get_or_init(|| {
+            let known = self.pool.with(|pool| {
+                Vec::from_iter(held.fingerprints.iter().map(|it| Some(pool.index.get(it)?.cost_us)))
+            });
+            let cost_us = |(bytes, known): (&Bytes, Option<u32>)| {
+                let parse = || Request::parse(bytes.clone(), &self.node.cluster.origin).ok();
+                known.or_else(|| Some(parse()?.cost_us()))
+            };
+            let updates = held.block.updates.iter().zip(known).filter_map(cost_us);
+            updates.fold(held.block.batch_cost_us(), u32::saturating_add)
+        })
     }
 
-    /// The cost of the blocks of `leader` among the `unsealed`.
+    fn updates_us(&self, held: &Held) -> u32 {
+        self.cost_us(held).saturating_sub(held.block.batch_cost_us())
+    }
+
+    /// The cost of the updates of `leader` among the `unsealed`.
     pub fn cost_us_of(&self, leader: Site, unsealed: impl Iterator<Item = Arc<Held>>) -> u32 {
         let own = unsealed.filter(|held| held.block.leader == leader);
-        let most_us = self.capacity().cost_us;
-        own.fold(0, |sum_us, held| most_us.min(sum_us + self.cost_us(&held)))
+        let most_us = self.capacity().unsealed_us;
+        own.fold(0, |sum_us, held| most_us.min(sum_us + self.updates_us(&held)))
     }
 
     /// Whether a voter may accept a block that has passed [`Self::check`], after these ancestors.
     ///
-    /// Rule: all unsealed blocks of one leader together cost no more than one block may. So its work
+    /// Rule: all unsealed updates of one leader together cost little more than one block may. So its work
     /// follows what the signers get done, and no backlog of it builds up ahead of others' updates.
     pub fn has_room_for(&self, held: &Held, unsealed: impl Iterator<Item = Arc<Held>>) -> bool {
-        let cost_us = self.cost_us(held);
+        let cost_us = self.updates_us(held);
         cost_us == 0
-            || cost_us + self.cost_us_of(held.block.leader, unsealed) <= self.capacity().cost_us
-    }
-
-    /// The updates of a block that may win votes need not be passed on before `until_ms`.
-    pub fn note_proposal(&self, held: &Held, until_ms: u64) {
-        self.pool.with(|Pool { index, pending, .. }| {
-            for known in held.fingerprints.iter().filter_map(|update| index.get(update)) {
-                pending
-                    .entry(known.arrival)
-                    .and_modify(|it| it.gossip_at_ms = it.gossip_at_ms.max(until_ms));
-            }
-        });
-    }
-
-    /// Holds a block against what is due here and not among the `proposed`. Of the updates that it
-    /// lacks, only those count of which this replica told its leader, at least `grace` before
-    /// `now_ms`: others may have been kept from the leader in order to frame it.
-    pub fn review(
-        &self,
-        held: &Held,
-        proposed: &HashSet<Fingerprint>,
-        (now_ms, grace): (u64, Duration),
-    ) -> Proposal {
-        // It would not vote for what it misses.
-        if self.is_out_of_memory() {
-            return Proposal::default();
-        }
-        let included = HashSet::from_iter(&held.fingerprints);
-        let signers = Signers::of(&self.node, &self.chain);
-        let updates_us = self.cost_us(held).saturating_sub(held.block.batch_cost_us());
-        // A leader whose block is not light may have run out of room.
-        let is_light = u64::from(updates_us) < QUANTUM_US;
-        self.pool
-            .with(|pool| pool.review((&included, is_light), proposed, signers, (now_ms, grace)))
+            || cost_us + self.cost_us_of(held.block.leader, unsealed) <= self.capacity().unsealed_us
     }
 }
 
 impl Pool {
-    /// See [`Mempool::review`]. A registrar's updates are seen, passed on and due in their order. So its
-    /// first that the leader must have had says since when, and the rest matter only for censorship.
-    pub(super) fn review(
-        &mut self,
-        (included, is_light): (&HashSet<&Fingerprint>, bool),
-        proposed: &HashSet<Fingerprint>,
-        signers: Signers,
-        (now_ms, grace): (u64, Duration),
-    ) -> Proposal {
-        let (mut review, in_flight) = (Proposal::default(), self.in_flight(proposed, signers));
-        let mut walk = self.queue.walk(signers.now);
-        while let Some(due) = walk.next() {
-            if !in_flight.has_ample_room(due.owner) {
-                walk.skip_registrar();
-                continue;
-            }
-            let pending = &self.pending[&due.arrival];
-            if proposed.contains(&pending.fingerprint) {
-                continue;
-            }
-            let is_included = included.contains(&pending.fingerprint);
-            // The leader may rightly find that a registrar with a backlog is not due yet.
-            let is_owed_room = is_light && due.queue_us + in_flight.of(due.owner) < QUANTUM_US;
-            let known_ms = if is_included { pending.seen_ms } else { pending.told_ms };
-            if let Some(known_ms) = known_ms {
-                let due_for_ms = signers.now.saturating_sub(due.since).as_millis() as u64;
-                let since_ms = known_ms.max(now_ms.saturating_sub(due_for_ms));
-                review.had_work_since_ms =
-                    review.had_work_since_ms.into_iter().chain([since_ms]).min();
-                review.censors |=
-                    !is_included && is_owed_room && since_ms + grace.as_millis() as u64 <= now_ms;
-            }
-            let may_learn_more = known_ms.is_none() || (is_owed_room && !review.censors);
-            if !(may_learn_more && self.gossiped.has_told_after(due)) {
-                walk.skip_registrar();
-            }
-        }
-        review
-    }
-
-    /// The updates for a block.
+    /// The updates for a block, whose leader has `room_us` left for unsealed work.
     pub(super) fn choose(
         &mut self,
         proposed: &HashSet<Fingerprint>,
         signers: Signers,
         mut limits: BlockLimits,
+        room_us: u32,
     ) -> Vec<Bytes> {
         let mut in_flight = self.in_flight(proposed, signers);
         let (mut chosen, mut walk) = (Vec::new(), self.queue.walk(signers.now));
+        let mut used_us = 0;
         while let Some(due) = walk.next() {
-            let pending = &self.pending[&due.arrival];
-            let is_reserved = match due.queue_us < QUANTUM_US {
-                true => limits.cost_us() < RESERVED_US,
+            let (pending, is_modest) = (&self.pending[&due.arrival], due.queue_us < QUANTUM_US);
+            let is_reserved = match is_modest {
+                true => used_us < RESERVED_US,
                 false => {
-                    limits.cost_us() < RESERVED_FOR_BACKLOGS_US
-                        && in_flight.of(pending.owner) < QUANTUM_US
+                    used_us < RESERVED_FOR_BACKLOGS_US && in_flight.of(pending.owner) < QUANTUM_US
                 }
             };
             // Room only shrinks while a block is filled.
@@ -252,8 +194,13 @@ impl Pool {
                 continue;
             }
             let request = pending.update.request();
+            if used_us + request.cost_us() + if is_modest { 0 } else { HEADROOM_US } > room_us {
+                walk.skip_registrar();
+                continue;
+            }
             match limits.add(request) {
                 Ok(()) => {
+                    used_us += request.cost_us();
                     in_flight.add(pending.owner, request.cost_us());
                     chosen.push(request.bytes().clone());
                 }
@@ -282,21 +229,38 @@ impl Pool {
         self.queue.set_overload(crowded_us);
     }
 
-    fn are_behind(&self, signers: Signers) -> bool {
-        let oldest = being_signed(&self.decided, signers).next();
-        oldest.is_some_and(|block| block.final_at + signers.usual_time < signers.now)
+    pub(super) fn are_behind(&self, signers: Signers) -> bool {
+        self.behind_since(signers).is_some()
+    }
+
+    /// If the signers are behind: when the oldest block that they have not sealed became final.
+    pub(super) fn behind_since(&self, signers: Signers) -> Option<Duration> {
+        let oldest = being_signed(&self.decided, signers).next()?;
+        Some(oldest.final_at).filter(|at| *at + signers.usual_time < signers.now)
     }
 
     /// Rule: only genuine work counts, which is what has an outcome or waits here for one. So no
     /// forgery or replay in a hostile leader's block takes room from the blocks after it.
-    fn in_flight(&mut self, proposed: &HashSet<Fingerprint>, signers: Signers) -> InFlight {
+    pub(super) fn in_flight(
+        &mut self,
+        proposed: &HashSet<Fingerprint>,
+        signers: Signers,
+    ) -> InFlight {
         let are_behind = self.are_behind(signers);
         let waiting = proposed.iter().filter_map(|f| self.index.get(f));
         let unexecuted = waiting.filter(|pending| !pending.is_decided);
         let unexecuted = unexecuted.map(|it| (it.owner, it.cost_us));
         let executed = being_signed(&self.decided, signers).flat_map(|block| &block.updates);
-        let executed = executed.map(|update| (update.owner.0, work_left_us(update)));
-        self.window.measure(unexecuted.chain(executed), signers, are_behind)
+        let mut nominal_us = 0;
+        let unexecuted = unexecuted.map(|(owner, cost_us)| (owner, cost_us, cost_us));
+        let executed = executed.map(|it| (it.owner.0, work_left_us(it), it.cost_us));
+        let work = unexecuted.chain(executed).map(|(owner, left_us, cost_us)| {
+            nominal_us += u64::from(cost_us);
+            (owner, left_us)
+        });
+        let mut in_flight = self.window.measure(work, signers, are_behind);
+        in_flight.nominal_us = nominal_us;
+        in_flight
     }
 }
 

@@ -5,22 +5,23 @@
 //! the blocks behind it. A registrar with much to do therefore waits here, where it delays nobody.
 //!
 //! 1. Each registrar's updates become *due* in their order of arrival, at [`RATE_US_PER_MS`]. It
-//!    earns that while they wait, so a hostile leader's turn takes nothing from it.
+//!    earns that while they wait, so a hostile leader takes nothing from it.
 //! 2. A leader takes what is due in rounds: one [`QUANTUM_US`] of each registrar, oldest first.
 //!    What a registrar has in unexecuted blocks counts as taken. Each registrar's first update goes
 //!    before all rounds if it is small, since one round of hundreds of registrars fills many blocks.
 //! 3. A registrar with three and a half seconds of its rate waiting gets no more in.
-//! 4. When the queue is *crowded*, neither does one with more than an equal share of it.
+//! 4. When the queue is *crowded*, neither does one with an equal share of it. Each may have one update.
 //!
 //! All of this counts an update by its [`weight_us`].
 //!
 //! All times are on the uptime.
 
+use foldhash::fast::FixedState;
 use septet_ledger::Block;
 use septet_protocol::timing::{BURST, MAX_DEBT};
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, btree_map},
+    collections::{BinaryHeap, HashMap, VecDeque, vec_deque},
     time::Duration,
 };
 
@@ -32,6 +33,8 @@ const ALONE_AFTER: Duration = Duration::from_secs(10);
 /// What an update costs beyond this counts [`LARGE_FACTOR`] times.
 const LARGE_US: u32 = 2_000;
 const LARGE_FACTOR: u32 = 4;
+/// That of an update of one delegation.
+const ORDINARY_COST_US: u64 = 170;
 /// About 60 ordinary updates.
 pub const QUANTUM_US: u64 = 10_000;
 /// What one registrar may have waiting: about 40,000 ordinary updates. The last of them is due before
@@ -52,15 +55,15 @@ fn weight_us(cost_us: u32) -> u32 {
 pub enum Source {
     Client,
     /// A peer has admitted it, so the limits are higher by half. Otherwise each replica would come
-    /// to hold updates of its own, which only its own turns as leader drain.
+    /// to hold updates of its own, which the leader would never get.
     Peer,
 }
 
 /// The updates that have no outcome yet, by registrar. Each is known by its number of arrival.
 #[derive(Default)]
 pub struct FairQueue {
-    /// The operators admit a bounded number of registrars.
-    queues: BTreeMap<u32, Queue>,
+    /// The operators admit a bounded number of registrars, and choose their numbers.
+    queues: HashMap<u32, Queue, FixedState>,
     cost_us: u64,
     overload_us: Option<u64>,
     /// The registrar that sent last, and when it began to be the only one, unless it always was.
@@ -72,7 +75,8 @@ pub struct FairQueue {
 
 #[derive(Default)]
 struct Queue {
-    waiting: BTreeMap<u64, Waiting>,
+    /// In order of arrival.
+    waiting: VecDeque<Waiting>,
     cost_us: u64,
     /// The cost of all that have entered.
     entered_us: u64,
@@ -82,6 +86,7 @@ struct Queue {
 
 #[derive(Clone, Copy)]
 struct Waiting {
+    arrival: u64,
     cost_us: u32,
     came_at: Duration,
     /// Its queue's `entered_us` when it came.
@@ -106,7 +111,7 @@ struct Cursor<'a> {
     cost_us: u32,
     /// When the registrar's rate begins to cover that update.
     start: Duration,
-    rest: btree_map::Iter<'a, u64, Waiting>,
+    rest: vec_deque::Iter<'a, Waiting>,
 }
 
 /// An update's round, and its number of arrival. A leader takes the lowest first.
@@ -124,6 +129,21 @@ pub struct Due {
     pub queue_us: u64,
 }
 
+impl Queue {
+    /// How many came before the update with this number of arrival.
+    fn place_of(&self, arrival: u64) -> usize {
+        match self.waiting.front().is_none_or(|first| arrival <= first.arrival) {
+            true => 0,
+            false => self.waiting.partition_point(|it| it.arrival < arrival),
+        }
+    }
+
+    fn find(&self, arrival: u64) -> Option<usize> {
+        Some(self.place_of(arrival))
+            .filter(|at| self.waiting.get(*at).is_some_and(|it| it.arrival == arrival))
+    }
+}
+
 impl Cursor<'_> {
     fn rank(&self) -> Rank {
         let Due { ahead_us, arrival, .. } = self.due;
@@ -139,12 +159,46 @@ impl FairQueue {
         let own_us = self.queues.get(&owner).map_or(0, |queue| queue.cost_us);
         let crowded_us = limit(self.overload_us.unwrap_or(CROWDED_US));
         let equal_share_us = crowded_us / self.queues.len().max(1) as u64;
-        own_us < limit(MAX_QUEUE_US) && (self.cost_us < crowded_us || own_us < equal_share_us)
+        // Rounding up would let thousands of registrars have twice their shares.
+        let is_within_share = own_us == 0 || own_us + ORDINARY_COST_US <= equal_share_us;
+        own_us < limit(MAX_QUEUE_US) && (self.cost_us < crowded_us || is_within_share)
     }
 
     /// Whether all that `owner` has waiting fits into one round.
     pub fn is_modest(&self, owner: u32) -> bool {
-        self.queues.get(&owner).is_none_or(|queue| queue.cost_us < QUANTUM_US)
+        self.cost_us_of(owner) < QUANTUM_US
+    }
+
+    pub fn cost_us_of(&self, owner: u32) -> u64 {
+        self.queues.get(&owner).map_or(0, |queue| queue.cost_us)
+    }
+
+    /// The registrars that have updates here, or had lately.
+    pub fn owners(&self) -> impl Iterator<Item = u32> {
+        self.queues.keys().copied()
+    }
+
+    /// The updates of `owner` that came after the one with this number of arrival.
+    pub fn after(&self, owner: u32, arrival: u64) -> impl Iterator<Item = u64> {
+        let later =
+            self.queues.get(&owner).map(|queue| queue.waiting.range(queue.place_of(arrival + 1)..));
+        later.into_iter().flatten().map(|it| it.arrival)
+    }
+
+    /// By when the rate of `owner` has covered all of its executed updates.
+    pub fn paid_at(&self, owner: u32) -> Duration {
+        self.queues.get(&owner).map_or(Duration::ZERO, |queue| queue.paid_at)
+    }
+
+    /// When the rate of `owner` has covered one more update, after it has covered the earlier ones at `start`.
+    /// That is never later than it takes for all that waits.
+    pub fn covered_at(&self, owner: u32, cost_us: u32, start: Duration, now: Duration) -> Duration {
+        (start + self.time_for(owner, weight_us(cost_us), now)).min(now + self.backlog(owner, now))
+    }
+
+    /// How long the rate of `owner` takes for all that it has waiting.
+    pub fn backlog(&self, owner: u32, now: Duration) -> Duration {
+        self.time_for(owner, self.cost_us_of(owner).try_into().unwrap_or(u32::MAX), now)
     }
 
     /// During an overload the queue is crowded at a lower cost, which the window gives.
@@ -159,13 +213,19 @@ impl FairQueue {
     /// The cost that waits, with no more of each registrar's than one block may have. So a few
     /// backlogs do not look like an overload.
     pub fn demand_us(&self) -> u64 {
-        self.queues.values().map(|it| it.cost_us.min(Block::MAX_SIGNER_COST_US.into())).sum()
+        self.capped_us(Block::MAX_SIGNER_COST_US.into())
     }
 
+    /// The cost that waits, if no registrar counts for more than `each_us`.
+    pub fn capped_us(&self, each_us: u64) -> u64 {
+        self.queues.values().map(|it| it.cost_us.min(each_us)).sum()
+    }
+
+    /// Numbers of arrival only rise.
     pub fn push(&mut self, owner: u32, arrival: u64, cost_us: u32, now: Duration) {
         let (queue, cost_us) = (self.queues.entry(owner).or_default(), weight_us(cost_us));
-        let waiting = Waiting { cost_us, came_at: now, behind_us: queue.entered_us };
-        queue.waiting.insert(arrival, waiting);
+        let waiting = Waiting { arrival, cost_us, came_at: now, behind_us: queue.entered_us };
+        queue.waiting.push_back(waiting);
         queue.entered_us += u64::from(cost_us);
         queue.cost_us += u64::from(cost_us);
         self.cost_us += u64::from(cost_us);
@@ -177,7 +237,8 @@ impl FairQueue {
     /// Takes an update out, if it is still here.
     pub fn remove(&mut self, owner: u32, arrival: u64) {
         if let Some(queue) = self.queues.get_mut(&owner)
-            && let Some(Waiting { cost_us, .. }) = queue.waiting.remove(&arrival)
+            && let Some(Waiting { cost_us, .. }) =
+                queue.find(arrival).and_then(|at| queue.waiting.remove(at))
         {
             queue.cost_us -= u64::from(cost_us);
             self.cost_us -= u64::from(cost_us);
@@ -189,14 +250,19 @@ impl FairQueue {
     pub fn charge(&mut self, owner: u32, cost_us: u32, now: Duration) {
         let time = self.time_for(owner, weight_us(cost_us), now);
         let queue = self.queues.entry(owner).or_default();
-        let waiting_since = queue.waiting.values().next().map_or(now, |it| it.came_at);
+        let waiting_since = queue.waiting.front().map_or(now, |it| it.came_at);
         let start = queue.paid_at.max(waiting_since.saturating_sub(BURST));
         queue.paid_at = (start + time).min(now + MAX_DEBT);
     }
 
-    /// Forgets the registrars that have nothing waiting and a full bucket.
+    /// Forgets the registrars that have nothing waiting and a full bucket, and frees what past backlogs took.
     pub fn forget_idle(&mut self, now: Duration) {
-        self.queues.retain(|_, queue| !queue.waiting.is_empty() || queue.paid_at + BURST > now);
+        self.queues.retain(|_, queue| {
+            if queue.waiting.capacity() > 4 * queue.waiting.len() + 256 {
+                queue.waiting.shrink_to(2 * queue.waiting.len());
+            }
+            !queue.waiting.is_empty() || queue.paid_at + BURST > now
+        });
     }
 
     /// The updates that are due by `now`, in the order in which a leader takes them. Those that are
@@ -204,7 +270,7 @@ impl FairQueue {
     pub fn walk(&self, now: Duration) -> Walk<'_> {
         let cursors = Vec::from_iter(self.queues.iter().filter_map(|(&owner, queue)| {
             let mut rest = queue.waiting.iter();
-            let (&arrival, first) = rest.next()?;
+            let first @ &Waiting { arrival, .. } = rest.next()?;
             let start = self.start_of(first, queue.paid_at, now)?;
             let (since, queue_us) = (start.max(first.came_at), queue.cost_us);
             let due = Due { owner, arrival, since, ahead_us: 0, queue_us };
@@ -223,12 +289,19 @@ impl FairQueue {
     /// all that came since the registrar's oldest update to have come with that one, and to wait still.
     pub fn rank_if_due(&self, owner: u32, arrival: u64, now: Duration) -> Option<Rank> {
         let queue = self.queues.get(&owner)?;
-        let first = queue.waiting.values().next()?;
+        let first = queue.waiting.front()?;
         let ahead_us =
-            (queue.waiting.get(&arrival)?.behind_us - first.behind_us).min(queue.cost_us);
+            (queue.waiting[queue.find(arrival)?].behind_us - first.behind_us).min(queue.cost_us);
         let wait = self.time_for(owner, ahead_us.try_into().ok()?, now);
         (self.start_of(first, queue.paid_at, now)? + wait <= now)
             .then_some((ahead_us / QUANTUM_US, arrival))
+    }
+
+    /// Whether the update had come by `then`, and was due, by the same estimate.
+    pub fn was_due(&self, owner: u32, arrival: u64, then: Duration) -> bool {
+        let waiting = self.queues.get(&owner).and_then(|it| it.waiting.get(it.find(arrival)?));
+        waiting.is_some_and(|it| it.came_at <= then)
+            && self.rank_if_due(owner, arrival, then).is_some()
     }
 
     /// When a rate that is taken until `paid_at` begins to cover `update`, unless that is after `now`.
@@ -257,7 +330,7 @@ impl Walk<'_> {
     /// Moves a cursor to its registrar's next update, if that is due.
     fn advance(&mut self, at: usize) -> Option<Rank> {
         let Cursor { due, cost_us, start, rest } = &mut self.cursors[at];
-        let (&arrival, next) = rest.next()?;
+        let next @ &Waiting { arrival, .. } = rest.next()?;
         let paid_at = *start + self.fair.time_for(due.owner, *cost_us, self.now);
         *start = self.fair.start_of(next, paid_at, self.now)?;
         let (since, ahead_us) = (next.came_at.max(*start), due.ahead_us + u64::from(*cost_us));
@@ -358,6 +431,16 @@ mod tests {
         (0..100).for_each(|_| queue.charge(1, 70_000, at(0)));
         assert!(queue.due(at(99)).is_empty());
         assert_eq!(queue.due(at(100)).len(), 1);
+    }
+
+    #[test]
+    fn each_of_thousands_has_one_update_waiting_in_an_overload_and_not_two() {
+        let mut queue = FairQueue::default();
+        queue.set_overload(Some(400_000));
+        (1..=3_000).for_each(|owner| queue.push(owner, owner.into(), 130, at(0)));
+        queue.push(1, 3_001, 130, at(0));
+        queue.push(2, 3_002, 20_000, at(0));
+        assert_eq!([1, 3, 3_001].map(|it| queue.admits(it, Source::Client)), [false, false, true]);
     }
 
     #[test]

@@ -9,27 +9,25 @@ use super::{
     pool::Pool,
 };
 use bytes::Bytes;
-use septet_protocol::timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD, GOSSIP_SAMPLE_MS};
+use septet_protocol::timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 /// What a replica passes on to each peer, at most. Votes share the link, so under overload gossip
-/// must give way: an update that misses it is still proposed in this replica's own turn.
+/// must give way: an update that misses it is still [passed on to the chair](super::oversight).
 const GOSSIP_BYTES_PER_MS: usize = 1_500;
 /// With so many updates due, they wait for room in a block and not for news of them.
 const CROWDED_UPDATES: usize = 1_000;
 /// Going through so many takes long, so it is then done only this often.
 const CROWDED_GOSSIP_MS: u64 = 50;
 /// The same with so many, unless one was sent to this site alone.
-const BUSY_UPDATES: usize = 200;
+const BUSY_UPDATES: usize = 20;
 
 impl Pool {
     /// The updates to pass on now. One whose sender asks every site is passed on only when it has
-    /// been due for `patience` outside any block, few others are, and there is no overload. A sample of
-    /// those goes at once all the same, since a leader is blamed only for leaving out what it has been
-    /// told of.
+    /// been due for `patience` outside any block, few others are, and there is no overload.
     pub fn take_gossip(&mut self, now_ms: u64, now: Duration, patience: Duration) -> Vec<Bytes> {
         let Gossiped { owed_bytes, owed_at_ms, quiet_until_ms, .. } = &mut self.gossiped;
         if now_ms < *quiet_until_ms {
@@ -62,10 +60,7 @@ impl Pool {
                 continue;
             }
             if is_sent_to_all && (lacks_room || now < soon.since + patience) {
-                if now_ms < self.gossiped.sample_at_ms {
-                    continue;
-                }
-                self.gossiped.sample_at_ms = now_ms + GOSSIP_SAMPLE_MS;
+                continue;
             }
             going.extend((!is_untold).then_some(soon.arrival));
             gossip.extend(going.drain(..).map_while(|arrival| self.tell(arrival, now_ms)));
@@ -116,7 +111,6 @@ impl Pool {
         pending.gossip_at_ms = now_ms + GOSSIP_AGAIN_MS;
         let bytes = pending.update.request().bytes();
         self.gossiped.untold.remove(&(pending.owner, arrival));
-        self.gossiped.told.insert((pending.owner, arrival));
         self.gossiped.owed_bytes += bytes.len();
         Some(bytes.clone())
     }

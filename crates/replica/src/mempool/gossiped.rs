@@ -1,22 +1,19 @@
 //! What a replica has passed on to its peers so far.
 
-use super::{MAX_GOSSIP_BYTES, fairness::Due};
+use super::MAX_GOSSIP_BYTES;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What has been passed on of the updates in the fair queue. Each is known by its registrar and
 /// its number of arrival.
 #[derive(Default)]
 pub struct Gossiped {
-    pub told: BTreeSet<(u32, u64)>,
-    /// The others that a client has handed in here.
+    /// Those that a client has handed in here, and that have not been passed on.
     pub untold: BTreeSet<(u32, u64)>,
     /// Each registrar's latest update whose sender asks only this site.
     pub last_sent_to_one: BTreeMap<u32, u64>,
     /// The token bucket: the bytes that were missing from it, and when.
     pub owed_bytes: usize,
     pub owed_at_ms: u64,
-    /// When the next update may be passed on that all peers should have already.
-    pub sample_at_ms: u64,
     /// Nothing is passed on before this time.
     pub quiet_until_ms: u64,
     /// The same, unless it [has news](Self::has_news).
@@ -35,13 +32,7 @@ impl Gossiped {
 
     /// The update has left the fair queue.
     pub fn forget(&mut self, owner: u32, arrival: u64) {
-        self.told.remove(&(owner, arrival));
         self.untold.remove(&(owner, arrival));
-    }
-
-    /// Whether a later update of the same registrar has been passed on.
-    pub fn has_told_after(&self, Due { owner, arrival, .. }: Due) -> bool {
-        self.told.range((owner, arrival + 1)..=(owner, u64::MAX)).next().is_some()
     }
 
     /// The first update of `owner` that peers may lack, or that one of those must take along.
@@ -51,8 +42,11 @@ impl Gossiped {
     }
 
     /// Whether any registrar has such an update.
-    pub fn has_news(&self) -> bool {
-        self.last_sent_to_one.keys().any(|owner| self.next_news(*owner).is_some())
+    pub fn has_news(&mut self) -> bool {
+        let is_untold =
+            |owner, last| self.untold.range((owner, 0)..=(owner, last)).next().is_some();
+        self.last_sent_to_one.retain(|owner, last| is_untold(*owner, *last));
+        !self.last_sent_to_one.is_empty()
     }
 
     pub fn is_spent(&self) -> bool {

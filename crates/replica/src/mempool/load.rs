@@ -5,7 +5,8 @@
 //! updates, and with the time that a block takes, which rises when the cores are short.
 //!
 //! Neither refused updates count towards the rate, nor those of the busiest registrar. Otherwise one
-//! registrar, or a crowd that races for names, could make all others wait longer.
+//! registrar, or a crowd that races for names, could make all others wait longer. Only the first
+//! 20 ms between far sites follow all saved updates.
 
 use septet_ledger::Decided;
 use std::{collections::BTreeMap, time::Duration};
@@ -22,6 +23,8 @@ pub struct Load {
     saved_by_owner: BTreeMap<u32, u32>,
     /// In the window before.
     per_s: u32,
+    /// The same with the busiest registrar.
+    all_per_s: u32,
     turnaround: Duration,
 }
 
@@ -30,8 +33,10 @@ impl Load {
         let length = now.saturating_sub(self.window_began);
         if length >= WINDOW {
             let counts = std::mem::take(&mut self.saved_by_owner);
-            let counted = counts.values().sum::<u32>() - counts.values().max().unwrap_or(&0);
-            self.per_s = (f64::from(counted) / length.as_secs_f64()) as u32;
+            let (all, busiest) =
+                (counts.values().sum::<u32>(), counts.values().max().unwrap_or(&0));
+            [self.per_s, self.all_per_s] =
+                [all - busiest, all].map(|count| (f64::from(count) / length.as_secs_f64()) as u32);
             self.window_began = now;
         }
         for update in decided.iter().filter(|update| update.is_saved) {
@@ -47,6 +52,10 @@ impl Load {
 
     pub fn updates_per_s(&self) -> u32 {
         self.per_s
+    }
+
+    pub fn all_per_s(&self) -> u32 {
+        self.all_per_s
     }
 
     pub fn turnaround(&self) -> Duration {

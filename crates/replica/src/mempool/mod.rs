@@ -3,12 +3,18 @@
 
 mod ack_signer;
 mod admission;
+mod arrivals;
 mod content;
+mod copies;
+mod crowds;
+mod errands;
 mod fairness;
 mod gossip;
 mod gossiped;
 mod held;
 mod load;
+mod oversight;
+mod owed;
 mod pool;
 mod raise;
 mod repeats;
@@ -23,23 +29,28 @@ use crate::{
     dates::Dates,
     net::{inbox::Inbox, links::Outbox},
 };
-use commonware_utils::sync::Mutex;
+use admission::Batch;
 use content::NOTICE_BYTES;
 use pool::{Pool, Waiter};
 use repeats::StockUpdates;
 use response::{Answer, Unknown, is_for_stranger, verdict};
 use septet_follower::{
     Chain, Node,
-    runtime::{Reader, Runtime, Watched, now_ms},
-    store::image_bytes,
+    runtime::{Mutex, Reader, Runtime, Watched, now_ms},
+    store::peak_memory_bytes,
 };
 use septet_ledger::{
     CannotVote, Executed, Notice, Rooms, Site, State, Tenure,
-    operators::{Action, Mandate},
+    operators::{Action, Mandate, Void},
     update::acknowledgment::{self, Room},
 };
-use septet_protocol::{leases::Run, timing::GOSSIP_PERIOD, wire::Gossip};
-use septet_server::View;
+use septet_protocol::{
+    leases::Run,
+    pacemaker::Workload,
+    timing::GOSSIP_PERIOD,
+    wire::{Gossip, Round},
+};
+use septet_server::{Reply, View};
 use septet_zone::trie::Hash;
 use std::{
     sync::{Arc, OnceLock},
@@ -49,8 +60,8 @@ use window::Signers;
 
 pub use ack_signer::AckSigner;
 pub use held::Held;
+pub use owed::Chair;
 pub use raise::bar_in;
-pub use response::Reply;
 
 const MAX_MANDATES: usize = 64;
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
@@ -82,6 +93,8 @@ pub struct Mempool {
     unsettled: Watched<Option<Arc<State>>>,
     /// Held while clients' updates are checked, so that they enter the pool in their order.
     checking: Mutex<()>,
+    /// It has a lock of its own, so that a connection seldom waits for that of the pool.
+    unchecked: Mutex<Batch>,
     stock: Mutex<StockUpdates>,
     max_state_bytes: OnceLock<u64>,
     /// Those of the newest version, and the time up to which its lease covers what was asked.
@@ -106,21 +119,22 @@ impl Mempool {
             unsettled: Watched::new(None),
             pool,
             checking,
+            unchecked: Mutex::default(),
             stock: Mutex::default(),
             max_state_bytes,
             rooms,
         }
     }
 
-    /// From this size of the state on, the replica has no part in ordering updates.
+    /// Once the state needs so much memory, the replica has no part in ordering updates.
     pub fn limit_state(&self, bytes: u64) {
         self.max_state_bytes.get_or_init(|| bytes.max(1));
     }
 
-    /// The size of the sealed state, against that limit.
+    /// What the sealed state needs, against that limit.
     pub fn state_percent(&self) -> u64 {
         let both = self.max_state_bytes.get().zip(self.chain.sealed.get());
-        both.map_or(0, |(max, it)| 100 * image_bytes([&it.state().zone, &it.state().books]) / max)
+        both.map_or(0, |(max, it)| 100 * peak_memory_bytes(it.state()) / max)
     }
 
     /// Rule: a replica at its limit votes for no update. So once f + 1 are, no leader gets one in.
@@ -141,12 +155,15 @@ impl Mempool {
 
     /// Rule: the room is told only under a lease, and from the newest version. So it follows all that was
     /// acknowledged before the sender asked, even if this update was saved long before.
-    fn room(&self, waiter: &Waiter, answer: Answer) -> Option<Room> {
-        let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
-        let (rooms, lease_until) = self.rooms.lock().clone();
-        rooms
-            .filter(|_| waiter.asked_at <= lease_until)
-            .map(|it| Room::of(it.bytes(owner)).with_deletions(it.deletions(owner)))
+    fn room_teller(&self) -> impl FnMut(&Waiter, Answer) -> Option<Room> {
+        let ((rooms, lease_until), mut last) = (self.rooms.lock().clone(), None);
+        move |waiter, answer| {
+            let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
+            let rooms = rooms.as_ref().filter(|_| waiter.asked_at <= lease_until)?;
+            last.take_if(|(of, _)| *of != owner);
+            let find = || Room::of(rooms.bytes(owner)).with_deletions(rooms.deletions(owner));
+            Some(last.get_or_insert_with(|| (owner, find())).1)
+        }
     }
 
     /// Tells each sender its answer, as soon as that is [due](StockUpdates::due_at).
@@ -170,10 +187,11 @@ impl Mempool {
         answers.sort_by_cached_key(|(waiter, ..)| waiter.owner.map(|it| it.0));
         let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
         let may_sign = |answer| !is_for_stranger(answer) || self.ack_signer.has_time_for_stranger();
+        let mut room = self.room_teller();
         let to_sign =
             answers.iter().zip(&mut verdicts).filter_map(|((waiter, update, answer), verdict)| {
                 (waiter.wants_signature && may_sign(*answer))
-                    .then(|| (*update, self.room(waiter, *answer), verdict))
+                    .then(|| (*update, room(waiter, *answer), verdict))
             });
         self.ack_signer.sign(to_sign.collect());
         for ((waiter, _, answer), mut verdict) in answers.into_iter().zip(verdicts) {
@@ -181,15 +199,15 @@ impl Mempool {
             if is_owed_one && verdict.option.is_none() {
                 verdict = response::verdict(Err(Unknown::NotReady));
             }
-            let _client_has_gone =
-                waiter.sender.send(Reply { verdict, was_first: waiter.is_first });
+            waiter.sender.send(Reply { verdict, was_first: waiter.is_first });
         }
     }
 
     /// The least time from one block to the next, at the present [load].
     pub fn block_gap(&self) -> Duration {
-        let (rate, turnaround) =
-            self.pool.with(|it| (it.load.updates_per_s(), it.load.turnaround()));
+        let (rate, turnaround) = self
+            .pool
+            .with(|it| ([it.load.updates_per_s(), it.load.all_per_s()], it.load.turnaround()));
         self.node.timing.block_gap(rate, turnaround)
     }
 
@@ -231,30 +249,58 @@ impl Mempool {
         genuine
     }
 
+    /// As [`Self::post`], for a notice that was handed in at this site alone.
+    pub fn announce(&self, notice: Notice) -> bool {
+        let is_held = self.post(notice.clone());
+        let news = is_held.then(|| Gossip::Notice(notice.into()));
+        self.pool.update(|pool| pool.errands.unannounced.extend(news));
+        is_held
+    }
+
     /// Holds the hello of a replica that has just started for a leader.
     pub fn hello(&self, site: Site, hello: Run) {
+        self.hello_from(site, site, hello);
+    }
+
+    /// Each peer has places of its own, so that none can displace another's hello.
+    fn hello_from(&self, from: Site, site: Site, hello: Run) {
         self.pool.update(|pool| {
             pool.arrivals += 1;
-            pool.hellos.insert(site, hello);
+            pool.hellos
+                .extend(self.node.cluster.group.contains(site).then_some(((from, site), hello)));
         });
     }
 
-    /// Holds a mandate, whose approvals have been checked, until this replica leads.
+    /// Whether an order is in force, by this replica's date.
+    pub fn check_order(&self, mandate: &Mandate) -> Result<(), Void> {
+        let roster = self.chain.head.with(|head| head.affairs.roster.clone());
+        mandate.check(&self.node.cluster, &roster, self.node.date_ms() / 1000)
+    }
+
+    /// Holds a [checked](Self::check_order) mandate that was handed in here, and tells the peers.
     pub fn order(&self, mandate: &Mandate) {
+        if self.hold_order(mandate) {
+            let news = Gossip::Mandate(mandate.clone().into());
+            self.pool.update(|pool| pool.errands.unannounced.push(news));
+        }
+    }
+
+    /// True if it is new here, and there is room for it.
+    fn hold_order(&self, mandate: &Mandate) -> bool {
         self.pool.update(|pool| {
             let is_new = pool.mandates.iter().all(|held| held.proposal != mandate.proposal);
             // While the log is ahead of the date no order leaves the pool, so that kind has its own room.
             let is_for_date =
                 |it: &Mandate| matches!(it.proposal.action, Action::TakeDateBack { .. });
             let alike = pool.mandates.iter().filter(|it| is_for_date(it) == is_for_date(mandate));
-            if is_new && alike.count() < MAX_MANDATES {
-                pool.arrivals += 1;
-                pool.mandates.push(mandate.clone());
-            }
-        });
+            let is_held = is_new && alike.count() < MAX_MANDATES;
+            pool.arrivals += 1;
+            pool.mandates.extend(is_held.then(|| mandate.clone()));
+            is_held
+        })
     }
 
-    /// Those that wait for this replica's turn.
+    /// Those that wait for a block.
     pub fn mandates(&self) -> Vec<Mandate> {
         self.pool.with(|pool| pool.mandates.clone())
     }
@@ -273,6 +319,8 @@ impl Mempool {
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
         let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
+            pool.note_work(executed.map_or(&[], |it| &it.decided), self.node.meter.now());
+            pool.note_executed(held, executed.map_or(0, |it| it.decided.len()));
             pool.decided
                 .entry(block.height)
                 .and_modify(|it| it.came_at = held.kept_at.get().copied());
@@ -289,6 +337,48 @@ impl Mempool {
         self.reply(told.collect());
     }
 
+    /// This replica has entered a term. It holds the leader to what waits here, if that is another site's `chair`.
+    pub fn begin_term(&self, chair: Option<Chair>) {
+        self.pool.update(|pool| pool.oversight.begin_term(chair));
+    }
+
+    /// It has proposed or accepted a block, whose updates need no gossip before `until_ms`.
+    pub fn note_accepted(&self, held: &Arc<Held>, until_ms: u64) {
+        self.pool.with(|pool| pool.note_accepted(held, until_ms));
+    }
+
+    /// The blocks up to `height` are final, and slow links or flushes delay a proposal by up to `jitter`.
+    pub fn note_finalized(&self, height: u64, jitter: Duration) {
+        let (patience, now) = (self.node.timing.exchange + 2 * jitter, self.node.meter.now());
+        self.pool.with(|Pool { oversight, .. }| {
+            oversight.jitter = jitter;
+            oversight.note_finalized(height, patience, now);
+        });
+    }
+
+    /// Has this replica complain of the chair.
+    pub fn find_fault(&self) {
+        let now = self.node.meter.now();
+        self.pool.update(|Pool { oversight, .. }| {
+            oversight.found_fault_at = oversight.chair.map(|_| now)
+        });
+    }
+
+    /// For how long the chair of `term` has owed an update, how many sites complain of it, and what [the load](crowds) excuses.
+    pub fn grievances(&self, term: Round) -> (Option<Duration>, usize, Workload) {
+        let now = self.node.meter.now();
+        self.pool.with(|pool| {
+            let Pool { oversight, errands, .. } = &*pool;
+            let since =
+                oversight.owed_since.filter(|_| oversight.chair.is_some_and(|it| it.term == term));
+            (
+                since.map(|since| now.saturating_sub(since)),
+                errands.complaints_of(term, now),
+                pool.workload(now),
+            )
+        })
+    }
+
     pub async fn arrival_after(&self, token: u64) {
         self.pool.until(|pool| pool.arrivals != token).await;
     }
@@ -302,6 +392,15 @@ impl Mempool {
     pub async fn listen(self: Arc<Self>, ctx: impl Runtime, inbox: Inbox<Gossip>) {
         let take = inbox.serve(ctx, move |peer, gossip, came_at| match gossip {
             Gossip::Hello(hello) => self.hello(peer.site, hello),
+            Gossip::HelloOf(site, hello) => self.hello_from(peer.site, site, hello),
+            Gossip::Mandate(mandate) => {
+                let is_known = self.pool.with(|pool| pool.mandates.contains(&mandate));
+                let _ =
+                    !is_known && self.check_order(&mandate).is_ok() && self.hold_order(&mandate);
+            }
+            Gossip::Complaint(term) => {
+                self.pool.with(|pool| pool.errands.complaints.insert(peer.site, (term, came_at)));
+            }
             // A report that has waited would otherwise pass for a wrong date.
             Gossip::Date(report) => {
                 self.dates.quorum.hear(peer.site, report, came_at.as_millis() as u64)
@@ -318,6 +417,26 @@ impl Mempool {
     /// The mempool's own work, which needs a thread.
     pub async fn tend(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
         futures::join!(self.tick(ctx, outbox), self.settle_large_versions());
+    }
+
+    /// A replica that is catching up, or would vote for no update, holds the chair to none.
+    fn oversee(&self, outbox: &Outbox<Gossip>, signers: Signers) {
+        let has_batches = self.chain.head.with(|head| head.progress.renewal.wants_batches());
+        let is_excused = has_batches || self.is_out_of_memory() || self.chain.is_catching_up();
+        // The chair may have seen a seal a little later.
+        let room_us = self.capacity().unsealed_us / 8 * 7;
+        let room_us = if is_excused { 0 } else { room_us.into() };
+        let Some(chair) = self.pool.with(|it| it.oversight.chair) else { return };
+        let turnaround =
+            self.node.timing.turnaround(self.node.site, chair.peer.site, self.block_gap());
+        let passed = self.pool.with(|pool| {
+            pool.oversight.turnaround = turnaround + pool.oversight.jitter;
+            let is_same_term = pool.oversight.chair.is_some_and(|it| it.term == chair.term);
+            if is_same_term { pool.oversee(signers, room_us) } else { Vec::new() }
+        });
+        if !passed.is_empty() {
+            outbox.send(&chair.peer.identity, &Gossip::Updates(passed));
+        }
     }
 
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
@@ -341,6 +460,8 @@ impl Mempool {
             if !due.is_empty() {
                 outbox.broadcast(&Gossip::Updates(due));
             }
+            self.oversee(outbox, signers);
+            self.run_errands(outbox, signers.now);
         }
     }
 }

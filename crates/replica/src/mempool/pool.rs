@@ -2,25 +2,30 @@
 
 use super::{
     Fingerprint,
+    arrivals::Arrivals,
+    copies::Copies,
     fairness::FairQueue,
     gossiped::Gossiped,
     load::Load,
-    response::{Answer, Reply, Unknown, has_lost_key, judge_verified},
+    owed::{Errands, Inclusion, Oversight},
+    response::{Answer, Unknown, has_lost_key, judge_verified},
     window::Window,
 };
 use bytes::Bytes;
+use foldhash::fast::RandomState;
 use septet_ledger::{
     Decided, Notice, Site, State,
     operators::Mandate,
-    update::{Request, UpdateId, Verified},
+    update::{Request, Verified},
 };
 use septet_protocol::leases::Run;
+use septet_server::ReplyTo;
+use smallvec::SmallVec;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::oneshot;
 
 /// The fair queue keeps a few registrars below these, but updates also stay here from their execution
 /// until they are published. Beyond them only registrars with little waiting get in, up to twice as much.
@@ -35,13 +40,12 @@ const MAX_UNEXPOSED_BLOCKS: usize = 128;
 pub struct Pool {
     /// The version whose outcomes may be told.
     pub exposed: Option<Arc<State>>,
-    pub(super) unchecked: Vec<Unchecked>,
-    /// In order of arrival.
-    pub pending: BTreeMap<u64, Pending>,
+    /// How many batches of clients' updates have been begun, and how many of those have been checked.
+    pub(super) batches: (u64, u64),
+    pub pending: Arrivals<Pending>,
     /// Never iterated, since its order would differ between two runs of one seed.
-    pub index: HashMap<Fingerprint, Indexed>,
-    /// One update may be here under several signatures.
-    pub(super) by_id: BTreeSet<(UpdateId, u64)>,
+    pub index: HashMap<Fingerprint, Indexed, RandomState>,
+    pub(super) by_id: Copies,
     /// By height: the blocks that are executed and not yet exposed.
     pub(super) decided: BTreeMap<u64, ExecutedBlock>,
     /// Rises whenever a waiting leader may have something new to propose.
@@ -51,20 +55,21 @@ pub struct Pool {
     pub window: Window,
     pub load: Load,
     pub gossiped: Gossiped,
+    pub oversight: Oversight,
+    pub errands: Errands,
     /// When the first sender of each update gives up, with the update's number of arrival.
     pub(super) deadlines: BTreeSet<(u64, u64)>,
     /// Outcomes that [may not yet be told](super::repeats), by the uptime at which they may.
     withheld: BTreeMap<(Duration, Wait, u64), (Waiter, Fingerprint, Answer)>,
-    /// All earlier arrivals have their `seen_ms`.
-    first_unseen: u64,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
-    pub hellos: BTreeMap<Site, Run>,
+    /// By the site from which each came, and the site whose hello it is said to be.
+    pub hellos: BTreeMap<(Site, Site), Run>,
     pub mandates: Vec<Mandate>,
 }
 
-/// What the thread that votes needs of each update in a block. It is kept in the index, since a search
-/// among the pending ones misses the cache several times.
+/// What the thread that votes needs of each update in a block. It is kept in the index, which
+/// saves a cache miss.
 pub struct Indexed {
     pub arrival: u64,
     pub update: Verified,
@@ -72,18 +77,24 @@ pub struct Indexed {
     pub cost_us: u32,
     /// It has an outcome, which is not yet exposed, and has left the fair queue.
     pub is_decided: bool,
+    /// See [`Request::may_be_made_twice`].
+    pub is_stock: bool,
 }
 
 pub struct Pending {
     pub update: Verified,
     pub fingerprint: Fingerprint,
     pub owner: u32,
-    pub waiters: Vec<Waiter>,
+    pub waiters: SmallVec<[Waiter; 1]>,
     /// It is not passed on before this time, since it has just been, or was in a block.
     pub gossip_at_ms: u64,
-    /// When this replica first saw it waiting, and first told its peers.
-    pub seen_ms: Option<u64>,
+    /// When this replica first told its peers.
     pub told_ms: Option<u64>,
+    /// When it was last passed on to a chair, or was due if that is later. On the uptime.
+    pub passed_at: Duration,
+    pub inclusion: Option<Inclusion>,
+    /// No chair is held to it.
+    pub is_excused: bool,
     /// When a client first handed it in here.
     pub asked_at: Option<Duration>,
 }
@@ -111,7 +122,7 @@ pub struct Waiter {
     pub is_first: bool,
     /// Its update's registrar, once the signature has been checked.
     pub owner: Option<septet_zone::Owner>,
-    pub sender: oneshot::Sender<Reply>,
+    pub sender: ReplyTo,
 }
 
 pub struct ExecutedBlock {
@@ -131,8 +142,18 @@ pub(super) struct Unchecked {
 impl Pending {
     /// One for which no client waits.
     pub fn new(update: Verified, fingerprint: Fingerprint, owner: u32) -> Self {
-        let (waiters, gossip_at_ms, seen_ms, told_ms, asked_at) = Default::default();
-        Self { update, fingerprint, owner, waiters, gossip_at_ms, seen_ms, told_ms, asked_at }
+        Self {
+            update,
+            fingerprint,
+            owner,
+            waiters: SmallVec::new(),
+            gossip_at_ms: 0,
+            told_ms: None,
+            passed_at: Duration::ZERO,
+            inclusion: None,
+            is_excused: false,
+            asked_at: None,
+        }
     }
 
     /// What each of its senders is to be told.
@@ -181,7 +202,6 @@ impl Pool {
             }
             if pending.waiters.is_empty() {
                 self.deadlines.insert((waiter.give_up_ms, arrival));
-                pending.waiters.reserve_exact(1);
             }
             pending.waiters.push(Waiter { is_first, ..waiter });
             // The first stays, or whoever has seen an update could have its sender turned away.
@@ -202,14 +222,14 @@ impl Pool {
         let request = new.update.request();
         self.pending_bytes += request.bytes().len();
         self.arrivals += 1;
-        let (arrival, owner, cost_us) = (self.arrivals, new.owner, request.cost_us());
+        let (arrival, owner, cost_us) = (self.pending.next(), new.owner, request.cost_us());
         self.queue.push(owner, arrival, cost_us, now);
-        let indexed =
-            Indexed { arrival, update: new.update.clone(), owner, cost_us, is_decided: false };
+        let (update, is_stock) = (new.update.clone(), request.may_be_made_twice());
+        let indexed = Indexed { arrival, update, owner, cost_us, is_decided: false, is_stock };
         self.index.insert(new.fingerprint, indexed);
-        self.by_id.insert((request.id(), self.arrivals));
-        self.pending.insert(self.arrivals, new);
-        Ok(self.arrivals)
+        self.by_id.insert(request.id(), arrival);
+        self.pending.push(new);
+        Ok(arrival)
     }
 
     /// Notes what the block at `height` has decided.
@@ -217,15 +237,16 @@ impl Pool {
         self.load.note(decided, final_at);
         for &Decided { id, owner, cost_us, .. } in decided {
             self.queue.charge(owner.0, cost_us, final_at);
-            for (copy, &(_, arrival)) in self.by_id.range((id, 0)..=(id, u64::MAX)).enumerate() {
+            for (copy, arrival) in self.by_id.of(id).enumerate() {
                 // A registrar can sign one update in many ways, and each is checked and passed on.
                 if copy > 0 {
                     self.queue.charge(owner.0, cost_us, final_at);
                 }
                 self.queue.remove(owner.0, arrival);
                 self.gossiped.forget(owner.0, arrival);
-                let fingerprint = self.pending[&arrival].fingerprint;
-                self.index.entry(fingerprint).and_modify(|it| it.is_decided = true);
+                let pending = &self.pending[&arrival];
+                self.oversight.note_outcome(arrival, pending, self.queue.paid_at(owner.0));
+                self.index.entry(pending.fingerprint).and_modify(|it| it.is_decided = true);
             }
         }
         self.decided
@@ -241,19 +262,20 @@ impl Pool {
         let mut gone = Vec::new();
         for &Decided { id, owner, cost_us, .. } in updates {
             self.queue.charge(owner.0, cost_us, now);
-            let copies = Vec::from_iter(self.by_id.range((id, 0)..=(id, u64::MAX)).copied());
-            gone.extend(copies.into_iter().filter_map(|(_, arrival)| self.remove(arrival)));
+            let copies = Vec::from_iter(self.by_id.of(id));
+            gone.extend(copies.into_iter().filter_map(|arrival| self.remove(arrival)));
         }
         gone
     }
 
     pub(super) fn remove(&mut self, arrival: u64) -> Option<Pending> {
         let pending = self.pending.remove(&arrival)?;
-        self.index.remove(&pending.fingerprint);
-        self.by_id.remove(&(pending.update.request().id(), arrival));
+        self.by_id.remove(pending.update.request().id(), arrival);
         self.pending_bytes -= pending.update.request().bytes().len();
-        self.queue.remove(pending.owner, arrival);
-        self.gossiped.forget(pending.owner, arrival);
+        if !self.index.remove(&pending.fingerprint).is_some_and(|it| it.is_decided) {
+            self.queue.remove(pending.owner, arrival);
+            self.gossiped.forget(pending.owner, arrival);
+        }
         if let Some(first) = pending.waiters.first() {
             self.deadlines.remove(&(first.give_up_ms, arrival));
         }
@@ -282,7 +304,11 @@ impl Pool {
 
     /// Whether a [tick](Self::tick) may have something to do.
     pub fn has_work(&self) -> bool {
-        !(self.pending.is_empty() && self.unchecked.is_empty() && self.withheld.is_empty())
+        let errands = self.notices.len() + self.hellos.len() + self.mandates.len();
+        errands + self.pending.len() + self.withheld.len() > 0
+            || self.batches.0 != self.batches.1
+            || self.oversight.owed_since.is_some()
+            || self.oversight.found_fault_at.is_some()
     }
 
     /// Takes out the clients whose answers are due, and those that have waited too long. `now_ms` is on
@@ -291,15 +317,16 @@ impl Pool {
         // Updates may have become due.
         self.arrivals += 1;
         self.queue.forget_idle(now);
-        let unseen = std::mem::replace(&mut self.first_unseen, self.arrivals);
-        self.pending.range_mut(unseen..).for_each(|(_, it)| it.seen_ms = Some(now_ms));
         let not_due = self.withheld.split_off(&(now, Wait::InAdvance, u64::MAX));
         let mut late = Vec::from_iter(std::mem::replace(&mut self.withheld, not_due).into_values());
         while let Some(&(_, arrival)) = self.deadlines.first().filter(|(ms, _)| *ms <= now_ms) {
             self.deadlines.pop_first();
             let Pending { waiters, fingerprint, .. } =
                 self.pending.get_mut(&arrival).expect("its deadline leaves with an update");
-            let gone = waiters.extract_if(.., |waiter| waiter.give_up_ms <= now_ms);
+            let (gone, staying): (SmallVec<_>, _) =
+                waiters.drain(..).partition(|waiter| waiter.give_up_ms <= now_ms);
+            *waiters = staying;
+            let gone = gone.into_iter();
             late.extend(gone.map(|waiter| (waiter, *fingerprint, Err(Unknown::NoQuorum))));
             self.deadlines.extend(waiters.first().map(|next| (next.give_up_ms, arrival)));
         }

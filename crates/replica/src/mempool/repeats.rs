@@ -9,7 +9,7 @@ use super::{
 use bytes::Bytes;
 use septet_ledger::{
     Decided,
-    update::{Request, UpdateId, Verified},
+    update::{Request, UpdateId},
 };
 use septet_server::{REPEAT_WAIT, Repeatable, Repeats};
 use std::{
@@ -144,11 +144,15 @@ impl Mempool {
     /// Notes a finalized block, whichever sites its updates were sent to. Refused ones count too, since
     /// a stored refusal can be just as stale.
     pub(super) fn note_stock_updates(&self, held: &Held, decided: &[Decided]) {
-        let request = |(bytes, known): (&Bytes, Option<Verified>)| {
-            let parse = || Request::parse(bytes.clone(), &self.node.cluster.origin).ok();
-            known.map(|it| it.request().clone()).or_else(parse)
+        let known = self.pool.with(|pool| {
+            let find =
+                |it| pool.index.get(it).map(|it| it.is_stock.then(|| it.update.request().clone()));
+            Vec::from_iter(held.fingerprints.iter().map(find))
+        });
+        let request = |(bytes, known): (&Bytes, Option<_>)| {
+            known.unwrap_or_else(|| Request::parse(bytes.clone(), &self.node.cluster.origin).ok())
         };
-        let all = held.block.updates.iter().zip(self.checked(held)).filter_map(request);
+        let all = held.block.updates.iter().zip(known).filter_map(request);
         let mut stock = Vec::from_iter(all.filter(Request::may_be_made_twice));
         if !stock.is_empty() {
             let decided = HashSet::<UpdateId>::from_iter(decided.iter().map(|it| it.id));

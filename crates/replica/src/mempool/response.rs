@@ -37,20 +37,6 @@ pub enum Unknown {
 
 pub type Answer = Result<Outcome, Unknown>;
 
-/// What goes back to the sender of an update.
-pub struct Reply {
-    pub verdict: Verdict,
-    /// The update was genuine and undecided, and this was its first sender here.
-    pub was_first: bool,
-}
-
-impl Reply {
-    /// For a sender whose place another has taken.
-    pub fn displaced() -> Self {
-        Self { verdict: verdict(Err(Unknown::Busy)), was_first: false }
-    }
-}
-
 /// The answer to a genuine update, unless it must wait for the log.
 pub fn judge(state: &State, request: &Request) -> Option<Answer> {
     state.outcome(request).map(Ok).or_else(|| judge_undecided(state, request))

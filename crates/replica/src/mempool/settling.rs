@@ -9,10 +9,7 @@ use super::{
     response::{Answer, Unknown, has_lost_key, judge_verified},
     window::Signers,
 };
-use septet_ledger::{
-    State,
-    update::{UpdateId, Verified},
-};
+use septet_ledger::{State, update::Verified};
 use std::sync::Arc;
 
 /// So many updates are copied out of the pool at a time.
@@ -69,8 +66,9 @@ impl Mempool {
         let (concerned, until, accounts_differ) = self.pool.with(|pool| {
             let accounts_differ = pool.has_other_accounts_than(new);
             let decided = pool.decided_by(new).filter(|_| !accounts_differ);
-            let concerned = decided.unwrap_or_else(|| pool.pending.keys().copied().collect());
-            (concerned, pool.arrivals + 1, accounts_differ)
+            let concerned =
+                decided.unwrap_or_else(|| pool.pending.since(0).map(|(at, _)| at).collect());
+            (concerned, pool.pending.next(), accounts_differ)
         });
         let mut answers = Vec::new();
         for slice in concerned.chunks(SLICE) {
@@ -91,17 +89,16 @@ impl Pool {
         let (Judged { mut answers, until }, accounts_differ) =
             (judged, self.has_other_accounts_than(exposed));
         self.decided = self.decided.split_off(&(exposed.height() + 1));
-        answers.extend(self.pending.range(until..).filter_map(|(arrival, pending)| {
-            Some((*arrival, last_word(exposed, &pending.update, accounts_differ)?))
+        answers.extend(self.pending.since(until).filter_map(|(arrival, pending)| {
+            Some((arrival, last_word(exposed, &pending.update, accounts_differ)?))
         }));
         answers.into_iter().filter_map(|(at, answer)| Some((self.remove(at)?, answer))).collect()
     }
 
     /// The arrivals that the blocks up to `new` have decided. Nothing, if it may concern others.
     pub(super) fn decided_by(&self, new: &State) -> Option<Vec<u64>> {
-        let copies = |id: &UpdateId| self.by_id.range((*id, 0)..=(*id, u64::MAX));
         let decided = self.decided.range(..=new.height()).flat_map(|(_, block)| &block.updates);
-        let arrivals = decided.flat_map(|update| copies(&update.id)).map(|(_, arrival)| *arrival);
+        let arrivals = decided.flat_map(|update| self.by_id.of(update.id));
         self.knows_all_decided_by(new).then(|| arrivals.collect())
     }
 

@@ -1,4 +1,5 @@
 mod backlog;
+mod oversight;
 mod raise;
 mod repeats;
 
@@ -18,9 +19,9 @@ use septet_ledger::{
     testing::{Log, registrar_key, site_key},
     update::{Refusal, Request, sign},
 };
+use septet_server::ReplyTo;
 use septet_zone::{Owner, Validity};
 use std::collections::HashSet;
-use tokio::sync::oneshot;
 
 const START: Duration = Duration::from_secs(100);
 const USUAL_TIME: Duration = Duration::from_millis(225);
@@ -37,8 +38,28 @@ fn waiter(wants_signature: bool) -> Waiter {
         stock: None,
         is_first: false,
         owner: None,
-        sender: oneshot::channel().0,
+        sender: ReplyTo::alone().0,
     }
+}
+
+/// The far end of a [`ReplyTo`].
+struct Sender(futures::future::BoxFuture<'static, Reply>);
+
+impl Sender {
+    fn new() -> (ReplyTo, Self) {
+        let (to, reply) = ReplyTo::alone();
+        (to, Self(Box::pin(reply)))
+    }
+
+    fn try_recv(&mut self) -> Option<Reply> {
+        futures::FutureExt::now_or_never(&mut self.0)
+    }
+}
+
+fn submit(mempool: &Mempool, update: Bytes) -> Sender {
+    let (to, sender) = Sender::new();
+    mempool.submit(update, to, 0);
+    sender
 }
 
 fn answer_at_once(mempool: &Mempool, bytes: Bytes) -> Option<Answer> {
@@ -104,7 +125,7 @@ fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec
     let proposed: HashSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
     let now = START + Duration::from_millis(after_ms);
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
-    pool.choose(&proposed, signers, BlockLimits::at(log.time_ms))
+    pool.choose(&proposed, signers, BlockLimits::at(log.time_ms), u32::MAX)
 }
 
 /// A voter's verdict, when it has none of the updates.
@@ -135,7 +156,7 @@ fn a_version_settles_what_it_decided_what_was_skipped_and_what_has_expired() {
     let executed = log.idle(11_000).unwrap();
     pool.executed(executed.height(), &executed.decided, START);
     assert_eq!(expose(&mut pool, &log).len(), 1);
-    assert!(pool.pending.is_empty() && pool.by_id.is_empty() && pool.decided.is_empty());
+    assert!(pool.pending.len() == 0 && pool.by_id.is_empty() && pool.decided.is_empty());
     assert!(pool.queue.due(2 * START).is_empty());
 }
 
@@ -162,7 +183,7 @@ fn a_waiting_update_does_not_keep_the_message_that_enclosed_it() {
     let (log, mempool) = (Log::serving(1, 1), mempool());
     mempool.pool.with(|pool| expose(pool, &log));
     let message = Bytes::from(acknowledgment::enclose(&ordinary(&log, 1, 0), 0));
-    let _reply = mempool.submit(message.clone(), 0);
+    let _reply = submit(&mempool, message.clone());
     mempool.check_waiting();
     assert!(mempool.pending() == 1 && message.is_unique());
 }
@@ -225,7 +246,7 @@ fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
         wait_from(&mut pool, 2, &small, now);
         let sealed_height = sealed_at.iter().filter(|at| **at <= now).count() as u64 - 1;
         let signers = Signers { sealed_height, usual_time: USUAL_TIME, now };
-        let block = pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms));
+        let block = pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), u32::MAX);
         assert!(block.contains(&small));
 
         let decided = Vec::from_iter(block.iter().map(|update| {
@@ -323,7 +344,7 @@ fn a_voter_refuses_a_block_beyond_any_limit() {
     assert_eq!(check(&log, vec![long_lived]), Err(Flaw::TooLongLived));
 }
 
-/// Two hostile leaders in a row, with seven registrars' keys, beside replicas of one core.
+/// A hostile chair and its deputy, with seven registrars' keys, beside replicas of one core.
 #[test]
 fn voters_accept_no_more_work_from_hostile_leaders_than_two_seconds_leave() {
     let log = Log::serving(1, 1);
@@ -334,7 +355,9 @@ fn voters_accept_no_more_work_from_hostile_leaders_than_two_seconds_leave() {
     }
     let cost = |bytes| Request::parse(bytes, &log.cluster.origin).unwrap().cost_us().into();
     let work = Duration::from_micros(updates.into_iter().map(cost).map(|us: u64| us).sum());
-    let longest = septet_protocol::Timing::new(&Default::default()).bound(2) + 2 * work;
+    let longest = septet_protocol::Timing::new(&Default::default()).bound(2)
+        + work
+        + Duration::from_micros(mempool().capacity().unsealed_us.into());
     assert!(longest <= Duration::from_secs(2), "an update can take {longest:?}");
 }
 
@@ -353,17 +376,17 @@ fn known_bug_57_colluding_registrars_add_a_full_window_to_the_work_of_hostile_le
 }
 
 #[test]
-fn a_leader_has_one_blocks_work_unsealed_however_many_turns_it_has() {
+fn a_leader_has_little_more_than_one_blocks_work_unsealed_however_many_it_proposes() {
     let (log, mempool) = (Log::serving(1, 1), mempool());
     let block = |leader, keys, sign_more| {
         let all = (1..=keys).flat_map(|owner| (0..4).map(move |id| (owner, id)));
         let updates = all.map(|whose| padded(&log, whose, 60, 16_000)).collect();
         Held::new(Block { leader, updates, sign_more, ..Block::default() }.into())
     };
-    let unsealed = [block(6, 2, false), block(7, 3, false), block(6, 1, false)];
+    let unsealed = [block(6, 2, false), block(7, 3, false), block(6, 2, false)];
     let has_room = |held: Arc<Held>| mempool.has_room_for(&held, unsealed.iter().cloned());
-    assert!(!has_room(block(6, 1, false)) && !has_room(block(6, 0, true)));
-    assert!(has_room(block(6, 0, false)) && has_room(block(1, 3, false)));
+    assert!(!has_room(block(6, 2, false)));
+    assert!(has_room(block(6, 0, true)) && has_room(block(1, 3, false)));
     assert!(mempool.has_room_for(&block(6, 2, false), unsealed[1..].iter().cloned()));
 }
 
@@ -381,8 +404,7 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_small_update_out() {
     // That room has an end too.
     let now = START + Duration::from_millis(400);
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
-    let limits = BlockLimits::at(log.time_ms).beside(Block::MAX_COST_US / 2);
-    assert!(pool.choose(&HashSet::new(), signers, limits).is_empty());
+    assert!(pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), 0).is_empty());
 }
 
 #[test]
@@ -559,7 +581,7 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
 }
 
 #[test]
-fn orders_that_no_ancestor_holds_go_first_and_the_others_fill_the_block() {
+fn an_order_is_proposed_again_only_if_an_ancestor_holds_it_with_spoilt_approvals() {
     let (log, mempool, mut block) = (Log::serving(1, 1), mempool(), Block::default());
     let orders = [0, 1, 2, 3, 4, 5].map(|nonce| {
         let mut mandate = log.mandate(Action::Freeze);
@@ -567,9 +589,11 @@ fn orders_that_no_ancestor_holds_go_first_and_the_others_fill_the_block() {
         mempool.order(&mandate);
         mandate
     });
-    let proposed = orders[..4].iter().map(|it| it.proposal.id()).collect();
+    let mut held = orders[..4].to_vec();
+    held[1].approvals.clear();
+    let proposed = held.iter().map(|it| fingerprint(&septet_protocol::encode(it))).collect();
     mempool.fill(&mut block, &proposed, 0, 0);
-    assert_eq!(block.mandates, [4, 5, 0, 1].map(|k| orders[k].clone()));
+    assert_eq!(block.mandates, [1, 4, 5].map(|k| orders[k].clone()));
 }
 
 fn key_order(log: &Log, key: &ed25519_dalek::SigningKey) -> Mandate {
@@ -784,7 +808,7 @@ fn known_bug_31_a_hostile_site_need_not_lead_to_reverse_two_updates() {
     mempool.pool.with(|pool| expose(pool, &log));
     let updates = [0, 1].map(|id| ordinary(&log, 1, id));
     mempool.admit_gossip(&updates[1..]);
-    let _replies = updates.clone().map(|update| mempool.submit(update, 0));
+    let _replies = updates.clone().map(|update| submit(&mempool, update));
     assert_eq!(queued(&mempool).len(), 2);
     assert!(queued(&mempool) == updates, "the later update has passed the earlier");
 }
@@ -796,7 +820,7 @@ fn known_bug_31_a_hostile_site_can_pose_as_a_sender_that_asks_for_signed_verdict
     let (log, mempool) = (Log::serving(1, 1), mempool());
     mempool.pool.with(|pool| expose(pool, &log));
     let updates = [0, 1].map(|id| ordinary(&log, 1, id));
-    let send = |at: usize| mempool.submit(acknowledgment::enclose(&updates[at], 0).into(), 0);
+    let send = |at: usize| submit(&mempool, acknowledgment::enclose(&updates[at], 0).into());
     let (_of_hostile_site, _of_sender) = (send(1), [0, 1].map(send));
     assert_eq!(queued(&mempool).len(), 2);
     assert!(queued(&mempool) == updates, "the later update has passed the earlier");
@@ -825,7 +849,7 @@ fn a_replica_that_cannot_sign_gives_no_verdict_to_a_sender_who_asks_for_a_signat
     log.append(|block| block.updates.push(saved.clone()));
     mempool.pool.with(|pool| expose(pool, &log));
     let messages = [acknowledgment::enclose(&saved, 0).into(), saved];
-    let replies = messages.map(|message| mempool.submit(message, 0));
+    let replies = messages.map(|message| submit(&mempool, message));
     mempool.check_waiting();
     let verdicts = replies.map(|mut reply| reply.try_recv().unwrap().verdict);
     assert_eq!(verdicts, [Err(Unknown::NotReady), Ok(Ok(()))].map(verdict));
@@ -837,7 +861,7 @@ fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() 
     let (mut log, mempool) = (Log::serving(1, 1), mempool());
     let rooms = |log: &Log| septet_ledger::Ledger::new(log.cluster.clone(), log.state()).rooms();
     let resent = Waiter { owner: Some(Owner(1)), ..waiter(true) };
-    let told = || mempool.room(&resent, Ok(Ok(()))).map(Room::bytes);
+    let told = || mempool.room_teller()(&resent, Ok(Ok(()))).map(Room::bytes);
     mempool.note_rooms(rooms(&log));
     mempool.settle(Arc::new(log.state().clone()));
     mempool
@@ -858,7 +882,7 @@ fn the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again
     let (mut log, mempool) = (Log::serving(1, 1), mempool());
     mempool.pool.with(|pool| expose(pool, &log));
     let update = ordinary(&log, 1, 0);
-    let mut reply = mempool.submit(update.clone(), 0);
+    let mut reply = submit(&mempool, update.clone());
     mempool.check_waiting();
     let mut executed = log.append(|block| block.updates.push(update.clone())).unwrap();
     executed.crowded_out = std::mem::take(&mut executed.decided);
@@ -899,7 +923,7 @@ fn every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind()
     });
 
     let attempts = [(1, b"d1"), (2, b"d2"), (3, b"d2")].map(|(id, name)| attempt(&log, id, name));
-    let replies = attempts.clone().map(|it| mempool.submit(it, 0));
+    let replies = attempts.clone().map(|it| submit(&mempool, it));
     assert_eq!(queued(&mempool), attempts);
     log.append(|block| block.updates = attempts.into());
     mempool.settle(Arc::new(log.state().clone()));
@@ -912,7 +936,7 @@ fn every_loser_of_a_race_is_refused_for_good_even_while_the_signers_are_behind()
 fn gossip_takes_a_bounded_part_of_a_link_however_long_updates_wait() {
     let (log, mut pool) = (Log::serving(1, 1), Pool::default());
     let gossiped = |pool: &mut Pool, seconds: std::ops::Range<u64>| -> usize {
-        pool.pending.values_mut().for_each(|it| it.waiters = vec![waiter(false)]);
+        pool.pending.values_mut().for_each(|it| it.waiters = [waiter(false)].into());
         let ticks = (seconds.start * 1_000..seconds.end * 1_000).step_by(10);
         let updates = ticks
             .flat_map(|ms| pool.take_gossip(ms, START + Duration::from_millis(ms), USUAL_TIME));
@@ -934,27 +958,27 @@ fn copies_of_an_update_do_not_turn_its_first_sender_away() {
     let update = ordinary(&log, 1, 1);
     let verified = request(&update).verify(registrar_key().verifying_key().as_bytes()).unwrap();
     let mut send = || {
-        let (sender, answer) = oneshot::channel();
+        let (sender, answer) = Sender::new();
         let pending = Pending::new(verified.clone(), fingerprint(&update), 1);
         assert_eq!(pool.add(pending, &mut Some(Waiter { sender, ..waiter(false) }), START), Ok(()));
         answer
     };
     let mut answers: Vec<_> = (0..100).map(|_| send()).collect();
-    assert_eq!(answers[0].try_recv().err(), Some(oneshot::error::TryRecvError::Empty));
-    assert_eq!(answers[1].try_recv().err(), Some(oneshot::error::TryRecvError::Closed));
+    assert!(answers[0].try_recv().is_none());
+    assert_eq!(answers[1].try_recv().unwrap().verdict, verdict(Err(Unknown::Busy)));
     assert!(pool.pending[&1].waiters.iter().enumerate().all(|(at, it)| it.is_first == (at == 0)));
 }
 
 #[test]
 fn an_update_that_all_sites_were_sent_is_passed_on_only_if_no_block_takes_it() {
     let (log, mut pool) = (Log::serving(1, 1), Pool::default());
-    let [sample, to_all, to_one] = [0, 1, 2].map(|id| wait(&mut pool, 1, ordinary(&log, 1, id)));
-    for (pending, wants_signature) in pool.pending.values_mut().zip([true, true, false]) {
+    let [to_all, to_one] = [1, 2].map(|id| wait(&mut pool, 1, ordinary(&log, 1, id)));
+    for (pending, wants_signature) in pool.pending.values_mut().zip([true, false]) {
         pending.waiters.push(waiter(wants_signature));
     }
     let patience = Duration::from_millis(50);
     let mut gossip_at = |ms| pool.take_gossip(ms, START + Duration::from_millis(ms), patience);
-    assert_eq!([10, 40, 50].map(&mut gossip_at), [vec![sample, to_one], vec![], vec![to_all]]);
+    assert_eq!([10, 40, 50].map(&mut gossip_at), [vec![to_one], vec![], vec![to_all]]);
 }
 
 /// The first two are in a block that may yet fail.
@@ -978,12 +1002,12 @@ fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_
     mempool.pool.with(|pool| expose(pool, &log));
     let genuine = Vec::from_iter((0..9).map(|id| ordinary(&log, 1, id)));
     let mixed = genuine.iter().flat_map(|update| [forged(update), update.clone()]).chain([saved]);
-    let mut replies = Vec::from_iter(mixed.map(|update| mempool.submit(update, 0)));
+    let mut replies = Vec::from_iter(mixed.map(|update| submit(&mempool, update)));
     assert_eq!(mempool.pending(), 0);
 
     let mut block = Block::default();
     mempool.fill(&mut block, &HashSet::new(), log.time_ms, 0);
     assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
-    let rcodes = replies.iter_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
+    let rcodes = replies.iter_mut().map(|it| Some(it.try_recv()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());
 }

@@ -19,10 +19,11 @@
 //! still, and less is in flight. That saves as many, and slow sites keep their leases.
 
 use super::slow_start::SlowStart;
+use foldhash::fast::FixedState;
 use septet_follower::{Chain, Node};
 use septet_ledger::Block;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{HashMap, VecDeque},
     time::Duration,
 };
 
@@ -137,8 +138,12 @@ impl Recent {
 
 /// The cost that is in flight, and its limits.
 pub struct InFlight {
-    by_owner: BTreeMap<u32, u64>,
+    by_owner: HashMap<u32, u64, FixedState>,
     all_us: u64,
+    /// The most of one registrar, when it was measured.
+    busiest_us: u64,
+    /// The same by what the updates cost in their blocks, which is more for refused ones.
+    pub nominal_us: u64,
     max_each_us: u64,
     max_all_us: u64,
     proven_us: u64,
@@ -203,10 +208,12 @@ impl Window {
         let max_all_us =
             tight_all_us + if is_tight { 0 } else { 2 * u64::from(Block::MAX_COST_US) };
         let max_each_us = signers.work_us(CORES_FOR_ONE).max(Block::MAX_SIGNER_COST_US.into());
-        let (by_owner, proven_us) = (BTreeMap::new(), self.saved.sum_us(signers));
+        let (by_owner, proven_us) = (HashMap::default(), self.saved.sum_us(signers));
         let mut flight = InFlight {
             by_owner,
             all_us: 0,
+            busiest_us: 0,
+            nominal_us: 0,
             max_each_us,
             max_all_us,
             proven_us,
@@ -230,6 +237,7 @@ impl Window {
         }
 
         let busiest_us = flight.by_owner.values().copied().max().unwrap_or(0);
+        flight.busiest_us = busiest_us;
         let may_shrink = self.shrunk.is_none_or(|(at, _)| at + signers.usual_time <= signers.now);
         // If all have little in flight, no registrar is the cause.
         if are_behind && may_shrink && busiest_us > MIN_WINDOW_US {
@@ -253,6 +261,17 @@ impl InFlight {
         self.by_owner.get(&owner).copied().unwrap_or(0)
     }
 
+    /// All of it, if no registrar counts for more than `each_us`.
+    pub fn capped_us(&self, each_us: u64) -> u64 {
+        self.by_owner.values().map(|cost_us| each_us.min(*cost_us)).sum()
+    }
+
+    /// Whether `owner` has far less than a fair queue gives a registrar that keeps waiting. Large updates
+    /// and refused ones make honest shares differ by a factor of four.
+    pub fn is_outweighed(&self, owner: u32, margin_us: u64) -> bool {
+        self.has_own_room(owner) && 8 * self.of(owner) + margin_us < self.busiest_us
+    }
+
     /// Whether `owner` may have one more update in flight, whatever that costs.
     pub fn has_room(&self, owner: u32) -> bool {
         self.of(owner) < self.max_each_us.max(self.proven_us / PROVEN_PART) && !self.is_full()
@@ -265,6 +284,10 @@ impl InFlight {
     /// Whether it has so much room that every honest leader must find that it has some, whatever
     /// that leader's own signers have proven.
     pub fn has_ample_room(&self, owner: u32) -> bool {
-        2 * self.of(owner) < self.max_each_us && 4 * self.all_us < 3 * self.least_all_us
+        self.has_own_room(owner) && 4 * self.all_us < 3 * self.least_all_us
+    }
+
+    fn has_own_room(&self, owner: u32) -> bool {
+        2 * self.of(owner) < self.max_each_us
     }
 }

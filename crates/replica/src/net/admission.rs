@@ -3,39 +3,32 @@
 //! A new one is admitted as soon as its ticket is executed. One that is replaced has no vote any
 //! more, but may have queries to finish and leases to give back, and so is cut off later.
 
-use super::Net;
-use crate::net::{
-    directory::{Directory, public_key},
-    link_pair::Aliases,
+use super::{
+    Net,
+    directory::{Addresses, Directory, Link},
 };
-use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
-use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, authenticated::lookup};
-use commonware_utils::ordered::Map;
 use septet_follower::runtime::Runtime;
-use septet_ledger::Site;
 use septet_protocol::Identity;
 use std::{
     collections::BTreeMap,
-    net::SocketAddr,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 /// For each site: in force at the stored version and at the head, with a ticket, and being dealt to.
-pub const MAX_INCARNATIONS_PER_SITE: usize = 4;
-
-type Peers = BTreeMap<Identity, (Site, SocketAddr)>;
+const MAX_INCARNATIONS_PER_SITE: usize = 4;
 
 #[derive(Default)]
 struct Admitted {
-    peers: Peers,
+    peers: Addresses,
     /// Those of them that the log no longer names, and when each is cut off.
     leaving: BTreeMap<Identity, SystemTime>,
 }
 
 impl Admitted {
     /// True if that changes who is admitted.
-    fn follow(&mut self, mut peers: Peers, grace: Duration, now: SystemTime) -> bool {
+    fn follow(&mut self, mut peers: Addresses, grace: Duration, now: SystemTime) -> bool {
         let mut leaving = BTreeMap::new();
         for (identity, &(site, address)) in &self.peers {
             let until = self.leaving.get(identity).copied().unwrap_or(now + grace);
@@ -49,35 +42,16 @@ impl Admitted {
     }
 }
 
-pub async fn follow_rosters(
-    ctx: impl Runtime,
-    net: &Net,
-    mut oracle: lookup::Oracle<PublicKey>,
-    names: &Directory,
-    aliases: &Aliases,
-) {
-    let mut admitted = Admitted::default();
-    for generation in 0.. {
+/// Keeps the `directory` current, and passes each new link to `begin`. Never ends.
+pub async fn follow_rosters(ctx: &impl Runtime, directory: &Directory, begin: impl Fn(Arc<Link>)) {
+    let (net, mut admitted) = (&directory.net, Admitted::default());
+    loop {
         let (height, stored_height) =
             (net.chain.head.with(|head| head.progress.height), net.chain.stored.height());
         if admitted.follow(named(net), net.node.timing.farewell, ctx.current()) {
-            let named = admitted.peers.iter().map(|(id, (site, _))| (*id, (*site, public_key(id))));
-            *names.write() = named.collect();
-            let others = admitted.peers.keys().filter(|id| **id != net.node.identity);
-            aliases.assign(others.map(public_key));
-            // Only one end of a link dials. A dialer refuses calls from the peer that it dials,
-            // so on a slow network two would refuse each other for ever.
-            let [dialed, awaited] = [true, false].map(|dials| {
-                let peers =
-                    admitted.peers.iter().filter(|(id, _)| (**id > net.node.identity) == dials);
-                Map::from_iter_dedup(peers.flat_map(|(id, (_, at))| {
-                    let peer = public_key(id);
-                    let connections = aliases.of(&peer).into_iter().chain([peer]);
-                    connections.map(|key| (key, Address::from(*at)))
-                }))
-            });
-            oracle.track(generation, AddressableTrackedPeers::new(dialed, awaited));
+            directory.admit(&admitted.peers).into_iter().for_each(&begin);
         }
+        directory.announce_cut_off();
         select! {
             _ = net.chain.head.until(|head| head.progress.height != height) => {},
             _ = net.chain.stored.after(stored_height) => {},
@@ -86,7 +60,7 @@ pub async fn follow_rosters(
     }
 }
 
-fn named(net: &Net) -> Peers {
+fn named(net: &Net) -> Addresses {
     let (head, stored) = (net.chain.head.get(), net.chain.stored.get());
     let in_force_on_disk = stored.iter().flat_map(|v| &v.state().affairs.roster.sites);
     let at_head = head

@@ -6,12 +6,9 @@
 //! and its sender is charged the CPU time that it has really taken, whatever its form.
 
 use super::Net;
-use crate::net::lane::Receiving;
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 use commonware_macros::select;
-use commonware_p2p::Receiver as _;
-use commonware_runtime::IoBuf;
-use futures::FutureExt as _;
 use septet_follower::runtime::{Runtime, Watched};
 use septet_protocol::{Identity, Peer, wire::Lane};
 use std::{
@@ -31,46 +28,65 @@ const MIN_WORK: Duration = Duration::from_micros(10);
 /// Of one peer. What finds its queue full is dropped, as any link may do.
 const MAX_QUEUED: usize = 1024;
 
+/// Where the links put the messages of one lane.
+#[derive(Clone)]
+pub struct Slot(Arc<Watched<FairQueue>>);
+
+impl Slot {
+    pub fn new(lane: Lane) -> Self {
+        Self(Arc::new(Watched::new(FairQueue::new(lane))))
+    }
+
+    pub fn put(&self, peer: Peer, bytes: Bytes, came_at: Duration) {
+        self.0.update(|queue| queue.push(Queued { peer, bytes, came_at }));
+    }
+}
+
 /// The typed end of a lane.
 pub struct Inbox<M> {
-    receiver: Receiving,
-    queue: FairQueue,
+    net: Arc<Net>,
+    queue: Arc<Watched<FairQueue>>,
     message: PhantomData<fn(M)>,
 }
 
 impl<M: BorshDeserialize + 'static> Inbox<M> {
-    pub fn new(receiver: Receiving) -> Self {
-        Self { queue: FairQueue::new(receiver.ends.lane), receiver, message: PhantomData }
+    pub fn new(net: Arc<Net>, Slot(queue): Slot) -> Self {
+        Self { net, queue, message: PhantomData }
     }
 
     /// The next well-formed message, from each peer in turn. Safe to cancel. It is for lanes whose
     /// messages cost little more than to copy them.
     pub async fn recv(&mut self) -> (Peer, M) {
-        let net = self.receiver.ends.net.clone();
         loop {
-            if self.queue.next().is_none() {
-                self.queue.push(arrival(&mut self.receiver).await);
+            let (peer, bytes) = self.recv_bytes().await;
+            if let Some(message) = decode(&self.net, peer, &bytes) {
+                return (peer, message);
             }
-            let arrived = std::iter::from_fn(|| arrival(&mut self.receiver).now_or_never());
-            arrived.take(MAX_QUEUED).for_each(|it| self.queue.push(it));
-            let Some(queued) = self.queue.pop() else { continue };
-            self.queue.charge(&queued.peer, MIN_WORK, net.node.meter.now());
-            if let Some(message) = queued.decode(&net) {
-                return (queued.peer, message);
+        }
+    }
+
+    /// The same, not decoded.
+    pub async fn recv_bytes(&mut self) -> (Peer, Bytes) {
+        let take = |queue: &mut FairQueue| {
+            let now = || self.net.node.meter.now();
+            queue.pop().inspect(|it| queue.charge(&it.peer, MIN_WORK, now()))
+        };
+        loop {
+            let queued = self.queue.wait(take).await;
+            if queued.counts(&self.net) {
+                return (queued.peer, queued.bytes);
             }
         }
     }
 
     /// Has a new thread call `handle` with each well-formed message, and the uptime at which it came.
-    /// The caller's own thread only sorts them by sender, so no dear one holds that up.
+    /// So no dear one holds up the thread that reads the links.
     pub async fn serve(
         self,
         ctx: impl Runtime,
         mut handle: impl FnMut(Peer, M, Duration) + Send + 'static,
     ) {
-        let Self { mut receiver, queue, .. } = self;
-        let (net, queue) = (receiver.ends.net.clone(), Arc::new(Watched::new(queue)));
-        let sorted = queue.clone();
+        let Self { net, queue, .. } = self;
         let work = ctx.child("work").dedicated().spawn(move |ctx| async move {
             loop {
                 let (now, due_at) = (net.node.meter.now(), queue.with(|it| it.due_at()));
@@ -85,7 +101,9 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
                     }
                 } else if let Some(queued) = queue.with(FairQueue::pop) {
                     let (peer, used) = (queued.peer, septet_server::thread_time());
-                    if let Some(message) = queued.decode(&net) {
+                    if queued.counts(&net)
+                        && let Some(message) = decode(&net, peer, &queued.bytes)
+                    {
                         handle(peer, message, queued.came_at);
                     }
                     drop(queued);
@@ -94,47 +112,25 @@ impl<M: BorshDeserialize + 'static> Inbox<M> {
                 }
             }
         });
-        let sort = async {
-            loop {
-                let queued = arrival(&mut receiver).await;
-                sorted.update(|it| it.push(queued));
-            }
-        };
-        select! {
-            _ = work => {},
-            never = sort => never,
-        }
-    }
-}
-
-/// Safe to cancel.
-async fn arrival(receiver: &mut Receiving) -> Queued {
-    loop {
-        let Ok((key, bytes)) = receiver.recv().await else {
-            // The links' own task reports that they have failed.
-            return std::future::pending().await;
-        };
-        if let Some(peer) = receiver.ends.peer(&key) {
-            return Queued { peer, bytes, came_at: receiver.ends.net.node.meter.now() };
-        }
+        let _failed = work.await;
     }
 }
 
 struct Queued {
     peer: Peer,
-    bytes: IoBuf,
+    bytes: Bytes,
     came_at: Duration,
 }
 
 impl Queued {
-    fn decode<M: BorshDeserialize>(&self, net: &Net) -> Option<M> {
-        let Peer { site, identity } = self.peer;
-        if net.peers.is_forked_peer(site, &identity) {
-            return None;
-        }
-        let decoded = borsh::from_slice(self.bytes.as_ref());
-        decoded.inspect_err(|_| net.peers.blame(site, "a malformed message")).ok()
+    /// The link of a peer with another history is closed, but its messages may be queued already.
+    fn counts(&self, net: &Net) -> bool {
+        !net.peers.is_forked_peer(self.peer.site, &self.peer.identity)
     }
+}
+
+fn decode<M: BorshDeserialize>(net: &Net, from: Peer, bytes: &[u8]) -> Option<M> {
+    borsh::from_slice(bytes).inspect_err(|_| net.peers.blame(from.site, "a malformed message")).ok()
 }
 
 /// Virtual clock scheduling. All times are on the uptime.
@@ -219,7 +215,7 @@ mod tests {
     /// and an honest one of the same site a cheap one in every tenth. Gives the longest wait of those
     /// after the first seconds, and the share of the thread that the hostile ones have had.
     fn contest(hostile: u8, dear: Duration) -> (Duration, f64) {
-        let (mut queue, bytes) = (FairQueue::new(Lane::Gossip), IoBuf::from(vec![0; 100]));
+        let (mut queue, bytes) = (FairQueue::new(Lane::Gossip), Bytes::from(vec![0; 100]));
         let (mut free_at, mut longest, mut used, mut heard) = Default::default();
         for ms in 0..60_000 {
             let now = MS * ms;
@@ -261,7 +257,7 @@ mod tests {
     #[test]
     fn on_busy_cores_a_cheap_message_waits_for_two_dear_ones_at_most() {
         for slowness in [1, 3, 10, 20] {
-            let (mut queue, bytes) = (FairQueue::new(Lane::Gossip), IoBuf::from(vec![0; 512]));
+            let (mut queue, bytes) = (FairQueue::new(Lane::Gossip), Bytes::from(vec![0; 512]));
             let (dear, mut free_at, mut longest) = (50 * MS, Duration::ZERO, Duration::ZERO);
             for ms in 0..60_000 {
                 let now = MS * ms;

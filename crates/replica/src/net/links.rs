@@ -2,51 +2,35 @@
 //!
 //! A link may drop any message. Each stage repeats what it must.
 
-use super::Net;
-use crate::net::{
-    admission::{MAX_INCARNATIONS_PER_SITE, follow_rosters},
-    bundling::{Bundle, Urgency},
-    directory::{Directory, public_key},
+use super::{
+    Net,
+    admission::follow_rosters,
+    calls::Calls,
+    directory::Directory,
     inbox::Inbox,
-    lane::{Ends, Receiving, Sending},
-    layer::Layered,
-    link_pair::{Aliases, LinkBlocker, Paired},
-    metered::Metered,
-    same_history::SameHistory,
-    same_protocol::SameProtocol,
-    watchdog::Watchdog,
+    lane::{LinkBlocker, Receiving, Sending},
+    outgoing::Urgency,
+    reader::Lanes,
 };
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_cryptography::{
-    ChaCha20Poly1305,
-    ed25519::{PrivateKey, PublicKey},
-};
+use commonware_cryptography::ed25519::PrivateKey;
 use commonware_macros::select;
-use commonware_p2p::{Recipients, Sender as _, authenticated::lookup};
-use commonware_runtime::{Handle, Quota};
-use commonware_stream::{cups, sake};
-use commonware_utils::{NZU32, NZUsize, sync::Mutex};
+use commonware_runtime::Handle;
 use septet_follower::runtime::Runtime;
 use septet_protocol::{Identity, Peer, encode, wire::Lane};
-use std::{collections::BTreeMap, marker::PhantomData, net::SocketAddr, sync::Arc, time::Duration};
+use std::{iter::once, marker::PhantomData, net::SocketAddr, sync::Arc};
 
-const MAX_MESSAGE_BYTES: usize = Lane::Blocks.max_bytes();
-/// A packet of signing up to this size goes on the control connection, beside a vote or a fence.
-const MAX_SMALL_PACKET_BYTES: usize = Lane::Votes.max_bytes();
-/// From one address, which all sites share on one machine.
-pub const HANDSHAKES_PER_S: u32 = 128;
-
-pub type RawChannel<E> = (Sending<E>, Receiving);
+pub type RawChannel = (Sending, Receiving);
 /// Sends without asking the replica's conduct.
 pub type Bypass = Box<dyn Fn(Lane, Peer, Bytes) + Send + Sync>;
 pub type Channel<M> = (Outbox<M>, Inbox<M>);
 
 /// One channel for each kind of traffic, so that none can crowd out another.
-pub struct Links<E: Runtime> {
+pub struct Links {
     /// Simplex's votes, certificates and repairs.
-    pub consensus: [RawChannel<E>; 3],
+    pub consensus: [RawChannel; 3],
     pub blocker: LinkBlocker,
     pub blocks: Channel<septet_protocol::wire::BlockMessage>,
     pub gossip: Channel<septet_protocol::wire::Gossip>,
@@ -57,185 +41,100 @@ pub struct Links<E: Runtime> {
 
 /// Starts the links. The task ends only if they fail.
 pub fn start<E: Runtime>(
-    mut ctx: E,
+    ctx: E,
     net: &Arc<Net>,
     key: PrivateKey,
     listen: SocketAddr,
-) -> (Links<E>, Handle<anyhow::Result<()>>) {
-    // The handshake's timestamps are not checked, so that a wrong date cuts no site off. Both ends
-    // use fresh keys, so a replayed first message makes no link.
-    let any = Duration::from_millis(u64::MAX);
-    let (signer, version) = (key, sake::Version::V1);
-    let handshake = sake::Sake { signer, synchrony_bound: any, max_handshake_age: any, version };
-    let handshake = cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
-    let handshake = Layered(handshake, SameHistory(net.clone()));
-    let directory = Directory::default();
-    let handshake = Watchdog::new(handshake, ctx.child("watchdog"), net.clone(), directory.clone());
-    let handshake = Layered(handshake, SameProtocol(net.node.cluster.protocol));
-    let metered = Metered::new(ctx.child("metered"), net.clone(), directory.clone());
-    let handshake = Layered(handshake, metered);
-    let aliases = Aliases::new(&mut ctx);
-    let handshake = Paired(handshake, aliases.clone());
-    let max_peers = 2 * net.node.cluster.genesis.sites.len() * MAX_INCARNATIONS_PER_SITE + 1;
-    let handshake_limit = Duration::from_secs(2) + net.node.timing.retry;
-    // What one address can keep open, with its burst of a second: for each hostile site, and once
-    // more for strangers and honest sites. So hostile sites cannot take all places.
-    let of_one_address = HANDSHAKES_PER_S * (handshake_limit.as_secs() as u32 + 2);
-    let handshakes = (net.node.cluster.faults() as u32 + 1) * of_one_address;
-    let config = lookup::Config {
-        // A restarted peer may be the fifth vote, so it must be found again at once.
-        dial_frequency: Duration::from_millis(5),
-        dial_timeout: handshake_limit,
-        handshake_timeout: handshake_limit,
-        max_concurrent_handshakes: NZU32!(handshakes),
-        // Also how long the dialer may take to notice that a link has gone.
-        peer_connection_cooldown: net.node.timing.redial,
-        // A reader takes one ping in half this time, and holds up all that is behind the next. So
-        // a stalled link must be dead before two can pile up. Leases keep a live one busy.
-        ping_frequency: Duration::from_secs(60),
-        block_duration: Duration::from_secs(10),
-        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(HANDSHAKES_PER_S)),
-        // Sites may share a subnet, and one must not use up the others' handshakes.
-        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(256 * HANDSHAKES_PER_S)),
-        // A site's traffic may leave from another address than the one that it is reached at.
-        bypass_ip_check: true,
-        tracked_peer_sets: NZUsize!(1),
-        ..lookup::Config::local(
-            handshake,
-            &net.node.cluster.id,
-            listen,
-            NZUsize!(max_peers),
-            MAX_MESSAGE_BYTES as u32,
-            NZUsize!(1024),
-        )
+) -> (Links, Handle<anyhow::Result<()>>) {
+    let directory = Arc::new(Directory::new(net.clone()));
+    let lanes = Lanes::new(directory.clone());
+    let raw = |lane| {
+        let receiving = Receiving::new(lanes.inbox(lane), directory.clone());
+        (Sending { directory: directory.clone(), lane }, receiving)
     };
-    let (mut network, oracle) = lookup::Network::new(ctx.child("p2p"), config);
-    let blocker = LinkBlocker(oracle.clone(), aliases.clone());
-    let mut senders = BTreeMap::new();
-    // A lane over its rate holds up its whole link. The rates are so far above honest traffic
-    // that what piled up during a pause or a partition is read in a small part of that time.
-    // Queues are allocated ahead as burst times peers, and a burst defaults to a second's worth.
-    let mut channel = |lane: Lane, per_second, burst| {
-        let quota = Quota::per_second(NZU32!(per_second)).allow_burst(NZU32!(burst));
-        let (sender, receiver) = network.register(lane as u64, quota);
-        let (directory, aliases) = (directory.clone(), aliases.clone());
-        let ends = Ends { lane, is_bulk: lane.is_bulk(), net: net.clone(), directory, aliases };
-        senders.insert(lane, (sender.clone(), ends.clone()));
-        let receiving = Receiving::new(ctx.child("lane"), receiver, ends.clone(), blocker.clone());
-        (Sending(sender, ends), receiving)
-    };
-    let heartbeats = typed(channel(Lane::Heartbeats, 20_000, 32));
+    let direct = directory.clone();
     let links = Links {
-        consensus: [
-            channel(Lane::Votes, 5000, 128),
-            channel(Lane::Certificates, 5000, 128),
-            channel(Lane::Repairs, 500, 64),
-        ],
-        blocker: blocker.clone(),
-        blocks: typed(channel(Lane::Blocks, 2000, 32)),
-        gossip: typed(channel(Lane::Gossip, 4000, 32)),
-        signing: typed(channel(Lane::Signing, 20_000, 256)),
-        leases: typed(channel(Lane::Leases, 20_000, 256)),
+        consensus: [Lane::Votes, Lane::Certificates, Lane::Repairs].map(raw),
+        blocker: LinkBlocker(directory.clone()),
+        blocks: typed(&lanes, Lane::Blocks),
+        gossip: typed(&lanes, Lane::Gossip),
+        signing: typed(&lanes, Lane::Signing),
+        leases: typed(&lanes, Lane::Leases),
         bypass: Box::new(move |lane, to, bytes| {
-            let (sender, ends) = &senders[&lane];
-            let to = ends.connections(Recipients::One(public_key(&to.identity)));
-            sender.clone().send(to, bytes, true);
+            direct.send_undiverted(Urgency::Now, once((Some(to.identity), (lane, bytes))));
         }),
     };
-    let (network, net) = (network.start(), net.clone());
-    let task = ctx.child("rosters").spawn(move |ctx| async move {
+    let calls = Arc::new(Calls::new(lanes, key));
+    let task = ctx.spawn(move |ctx| async move {
+        let timed = directory.clone();
+        let holds = ctx.child("holds").spawn(|ctx| async move { timed.keep_time(ctx).await });
         select! {
-            _ = network => {},
-            _ = beat(ctx.child("heartbeats"), heartbeats.0, net.node.timing.renewal) => {},
-            _ = net.bundle.keep_time(ctx.child("bundle")) => {},
-            _ = follow_rosters(ctx, &net, oracle, &directory, &aliases) => {},
+            _ = follow_rosters(&ctx, &directory, |link| calls.begin(&ctx, link)) => {},
+            _ = calls.answer(&ctx, listen) => {},
+            _ = holds => {},
         }
         None.with_context(|| format!("the peer links on {listen} failed: is the port free?"))
     });
     (links, task)
 }
 
-/// Does for the [`Watchdog`] of a bulk connection what leases do for the other. Nobody reads them.
-async fn beat(clock: impl Runtime, outbox: Outbox<()>, period: Duration) {
-    loop {
-        outbox.broadcast(&());
-        clock.sleep(period).await;
-    }
-}
-
-fn typed<E: Runtime, M: BorshDeserialize + 'static>(
-    (sender, receiver): RawChannel<E>,
-) -> Channel<M> {
-    let Ends { lane, directory, net, .. } = receiver.ends.clone();
-    let sender = Mutex::new(sender);
-    let send = Arc::new(move |to, bytes: Bytes| {
-        let is_small = lane == Lane::Signing && bytes.len() <= MAX_SMALL_PACKET_BYTES;
-        let mut sender = sender.lock();
-        sender.1.is_bulk = lane.is_bulk() && !is_small;
-        sender.send(to, bytes, true);
-    });
-    (
-        Outbox { send, directory, bundle: net.bundle.clone(), message: PhantomData },
-        Inbox::new(receiver),
-    )
+fn typed<M: BorshDeserialize + 'static>(lanes: &Lanes, lane: Lane) -> Channel<M> {
+    let directory = lanes.directory.clone();
+    (Outbox { directory, lane, message: PhantomData }, lanes.inbox(lane))
 }
 
 pub struct Outbox<M> {
-    send: Arc<dyn Fn(Recipients<PublicKey>, Bytes) + Send + Sync>,
-    directory: Directory,
-    bundle: Arc<Bundle>,
+    directory: Arc<Directory>,
+    lane: Lane,
     message: PhantomData<fn(M)>,
 }
 
 impl<M: BorshSerialize> Outbox<M> {
     #[cfg(test)]
     pub fn without_links() -> Self {
-        let (directory, bundle) = Default::default();
-        Self { send: Arc::new(|_, _| {}), directory, bundle, message: PhantomData }
+        let directory = Arc::new(Directory::new(crate::Replica::for_test(0).net));
+        Self { directory, lane: Lane::Gossip, message: PhantomData }
     }
 
     pub fn broadcast(&self, message: &M) {
-        (self.send)(Recipients::All, encode(message));
+        self.directory.send(Urgency::Now, once((None, (self.lane, encode(message)))));
     }
 
     /// Those with whom it may have a link.
     pub fn linked(&self) -> Vec<Identity> {
-        self.directory.read().keys().copied().collect()
+        self.directory.identities()
     }
 
     pub fn send(&self, to: &Identity, message: &M) {
-        if let Some(to) = self.recipient(to) {
-            (self.send)(to, encode(message));
-        }
+        self.send_to_each([*to], message);
     }
 
     /// Encodes `message` only once.
     pub fn send_to_each(&self, peers: impl IntoIterator<Item = Identity>, message: &M) {
         let bytes = std::cell::LazyCell::new(|| encode(message));
-        let recipients = peers.into_iter().filter_map(|peer| self.recipient(&peer));
-        recipients.for_each(|to| (self.send)(to, bytes.clone()));
+        let addressed = peers.into_iter().map(|to| (Some(to), (self.lane, bytes.clone())));
+        self.directory.send(Urgency::Now, addressed);
     }
 
-    /// Sends each message to its peer, or to all, as one part of a [bundle](super::bundling).
+    /// Sends each message to its peer, or to all. None leaves before the last is encoded.
     pub fn post(&self, urgency: Urgency, messages: impl Iterator<Item = (Option<Identity>, M)>) {
-        let addressed = Vec::from_iter(messages.filter_map(|(to, message)| {
-            Some((to.map_or(Some(Recipients::All), |to| self.recipient(&to))?, encode(&message)))
-        }));
-        if !addressed.is_empty() {
-            let send = self.send.clone();
-            let send_all = move || addressed.into_iter().for_each(|(to, bytes)| send(to, bytes));
-            self.bundle.add(urgency, send_all);
-        }
+        let addressed = Vec::from_iter(messages.map(|(to, it)| (to, (self.lane, encode(&it)))));
+        self.directory.send(urgency, addressed.into_iter());
     }
 
-    fn recipient(&self, peer: &Identity) -> Option<Recipients<PublicKey>> {
-        self.directory.read().get(peer).map(|(_, key)| Recipients::One(key.clone()))
+    /// Sends each message at once, with a heartbeat beside it. That does for the [watchdog](super::watchdog)
+    /// of a bulk connection what leases do for the other, and the peer wakes once for both.
+    pub fn post_with_heartbeats(&self, messages: impl Iterator<Item = (Option<Identity>, M)>) {
+        let both =
+            |(to, it)| [(to, (self.lane, encode(&it))), (to, (Lane::Heartbeats, Bytes::new()))];
+        self.directory.send(Urgency::Now, Vec::from_iter(messages.flat_map(both)).into_iter());
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::net::directory::public_key;
     use commonware_codec::DecodeExt;
     use commonware_cryptography::Signer as _;
     use commonware_p2p::Blocker as _;
@@ -243,11 +142,12 @@ mod tests {
     use septet_follower::{Follower, Honest, Node, runtime::Writer};
     use septet_ledger::{Cluster, Protocol, Site, testing::Log};
     use septet_protocol::wire::Gossip;
+    use std::time::Duration;
 
     type Context = deterministic::Context;
 
     /// The links of a site that speaks this protocol.
-    fn links_of(ctx: &Context, site: Site, protocol: u16) -> (Links<Context>, Arc<Net>) {
+    fn links_of(ctx: &Context, site: Site, protocol: u16) -> (Links, Arc<Net>) {
         links_with_key(ctx, site, protocol, None).0
     }
 
@@ -257,7 +157,7 @@ mod tests {
         site: Site,
         protocol: u16,
         key: Option<PrivateKey>,
-    ) -> ((Links<Context>, Arc<Net>), Follower) {
+    ) -> ((Links, Arc<Net>), Follower) {
         let log = Log::new(1, 0);
         let card = &log.cluster.genesis.sites[usize::from(site) - 1];
         let (clock, began) = (ctx.child("meter"), ctx.current());
@@ -279,8 +179,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "counters of a replaced replica are kept")]
-    fn known_bug_59_nothing_is_kept_of_a_replaced_peer() {
+    fn nothing_is_kept_of_a_replaced_peer() {
         deterministic::Runner::default().start(|ctx| async move {
             let ends = [1, 2].map(|site| links_with_key(&ctx, site, 9, None));
             let name = public_key(&ends[1].1.node.identity).to_string();

@@ -1,27 +1,32 @@
 //! Carries messages between replicas, over authenticated links.
 //!
-//! [`links`] starts them, and [`admission`] and [`same_history`] say who may have one.
-//! Each link is a [pair](link_pair) of connections, which a [`watchdog`] closes when they stall.
-//! What a peer may send is bounded for the whole link ([`budget`], [`metered`]), for each [`lane`],
-//! and by its own queue in each [`inbox`].
+//! [`links`] starts them, and [`admission`] and [`same_history`] say who may have one. Each is in the
+//! [`directory`], and has two connections, which [`calls`] makes and a [`watchdog`] closes when they stall.
+//! If a quorum needs a link that is cut, a third site is its [`relay`].
+//! A message waits in its connection's [`outgoing`] queue, and leaves in a [`frame`] with others.
+//! The task that [reads](reader) it puts it straight into the [`inbox`] of its [`lane`].
+//!
+//! What a peer may send is bounded for the whole link ([`budget`]), for each lane, and by its own queue in each inbox.
 
 mod admission;
 pub mod budget;
-pub mod bundling;
+mod calls;
 pub mod directory;
+pub mod frame;
 pub mod inbox;
 pub mod lane;
-mod layer;
-pub mod link_pair;
 pub mod links;
-mod metered;
+pub mod outgoing;
+pub mod ration;
+mod reader;
+mod relay;
 mod same_history;
-mod same_protocol;
 mod watchdog;
+
+pub use calls::HANDSHAKES_PER_S;
 
 use crate::hooks::VoterHooks;
 use budget::Budgets;
-use bundling::Bundle;
 use septet_follower::{Chain, Node, Peers, runtime::Writer};
 use septet_ledger::Site;
 use std::{collections::BTreeMap, sync::Arc};
@@ -34,8 +39,6 @@ pub struct Net {
     hooks: Arc<dyn VoterHooks>,
     /// What is read from each peer's link.
     pub budgets: Arc<Budgets>,
-    /// The small messages that wait to share a packet.
-    pub bundle: Arc<Bundle>,
     /// By site: how many links have come up. What was sent between two of them is lost.
     links_made: Writer<BTreeMap<Site, u64>>,
 }
@@ -49,6 +52,6 @@ impl Net {
         links_made: Writer<BTreeMap<Site, u64>>,
     ) -> Self {
         let budgets = Arc::new(Budgets::new(node.cluster.faults()));
-        Self { node, chain, peers, hooks, budgets, bundle: Arc::default(), links_made }
+        Self { node, chain, peers, hooks, budgets, links_made }
     }
 }

@@ -8,24 +8,13 @@
 //! processes with different histories, at least one was started or restored after they last agreed.
 //! A site from before the fork agrees with both, and `consensus/horizon.rs` keeps it from joining them.
 
-use super::{Net, directory::identity_of, layer::Layer};
-use commonware_cryptography::ed25519::PublicKey;
-use commonware_stream::{Receiver, Sender};
-use std::sync::Arc;
+use super::Net;
+use septet_protocol::Identity;
 
-#[derive(Clone)]
-pub struct SameHistory(pub Arc<Net>);
-
-impl Layer for SameHistory {
-    type Reader<R: Receiver> = R;
-
-    /// A candidate is not waited for. It may be on a new machine, which is asked for no mark.
-    async fn open<S: Sender, R: Receiver>(self, peer: &PublicKey, _: &mut S, receiver: R) -> R {
-        let (Self(net), identity) = (self, identity_of(peer));
-        let roster = net.chain.head.with(|head| head.affairs.roster.clone());
-        if let Some(card) = roster.sites.iter().find(|card| card.member.identity == identity) {
-            net.peers.until_same_history(card.id).await;
-        }
-        receiver
+/// A candidate is not waited for. It may be on a new machine, which is asked for no mark.
+pub async fn wait_for(net: &Net, peer: &Identity) {
+    let roster = net.chain.head.with(|head| head.affairs.roster.clone());
+    if let Some(site) = roster.site_of(peer) {
+        net.peers.until_same_history(site).await;
     }
 }

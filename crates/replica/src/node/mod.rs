@@ -11,7 +11,7 @@ use crate::{
     control::Requests,
     dates::{Confirmation, Dates},
     inside::Conduct,
-    mempool::{AckSigner, Mempool, Reply},
+    mempool::{AckSigner, Mempool},
     net::Net,
     outage::{OutageState, Watcher},
     publish::{Findings, Freshness},
@@ -38,7 +38,7 @@ use septet_ledger::{
 };
 use septet_mirror::Feed;
 use septet_protocol::{outage::Policy, timing::as_ms};
-use septet_server::{Exposed, Serials, Verdict, tls::ServerKey};
+use septet_server::{Exposed, ReplyTo, Serials, Verdict, tls::ServerKey};
 use std::{
     net::IpAddr,
     sync::{Arc, OnceLock},
@@ -251,10 +251,9 @@ impl Replica {
         self.dates.boot_id.get_or_init(|| boot_id);
     }
 
-    /// Holds an order of the operators until it leads, if the order is in force by its own date.
+    /// Holds an order of the operators for the leader, if the order is in force by its own date.
     pub fn order(&self, mandate: &Mandate) -> Result<(), Void> {
-        let roster = self.chain.head.with(|head| head.affairs.roster.clone());
-        mandate.check(&self.node.cluster, &roster, self.node.date_ms() / 1000)?;
+        self.mempool.check_order(mandate)?;
         if self.stored().is_some_and(|it| it.state().bars_order(&mandate.proposal.action)) {
             return Err(Void::Barred);
         }
@@ -331,17 +330,18 @@ impl Replica {
     pub fn submit(&self, update: Bytes) -> impl Future<Output = Verdict> + use<> {
         let reply = self.submit_for_batch(update);
         self.mempool.check_waiting();
-        async move { reply.await.0 }
+        reply
     }
 
     /// As [`Self::submit`], but the update may wait a little, to be checked together with others.
-    /// Also says whether this was the first sender of a genuine, undecided update.
-    pub fn submit_for_batch(&self, update: Bytes) -> impl Future<Output = (Verdict, bool)> + use<> {
-        let reply = self.mempool.submit(update, as_ms(runtime::steady(&self.node.uptime)));
-        async move {
-            let Reply { verdict, was_first } = reply.await.unwrap_or_else(|_| Reply::displaced());
-            (verdict, was_first)
-        }
+    pub fn submit_for_batch(&self, update: Bytes) -> impl Future<Output = Verdict> + use<> {
+        let (to, reply) = ReplyTo::alone();
+        self.submit_to(update, to);
+        async move { reply.await.verdict }
+    }
+
+    pub(crate) fn submit_to(&self, update: Bytes, reply: ReplyTo) {
+        self.mempool.submit(update, reply, as_ms(runtime::steady(&self.node.uptime)));
     }
 
     /// Whether a client already waits here for this update.

@@ -79,6 +79,7 @@ impl Replica {
 
             keyring: keyring.clone(),
             blocks: blocks.clone(),
+            health: self.health.clone(),
             bypass: links.bypass,
             world: Box::new(ctx.child("inside")),
         };
@@ -100,7 +101,7 @@ impl Replica {
             likely: self.likely.clone(),
             health: self.health.clone(),
             budgets: self.net.budgets.clone(),
-            bundle: self.net.bundle.clone(),
+            links_made: self.follower.transfers.links_made.clone(),
             keyring: keyring.clone(),
             blocks: blocks.clone(),
             mempool: mempool.clone(),
@@ -135,6 +136,7 @@ impl Replica {
             outage: self.outage.clone(),
             health: self.health.clone(),
             witnessed: gate.witnessed.clone(),
+            gate: gate.clone(),
             findings: self.findings.clone(),
             ballots: blocks.ballots.clone(),
             hooks: self.conduct.clone(),
@@ -148,7 +150,8 @@ impl Replica {
             may_be_paused: self.watcher.policy.may_be_paused,
         };
         let on_disk = Fence::fetched(&state);
-        let poller = Poller::new(transfers.clone(), gate.clone(), from_peers, &state);
+        let poller = Poller::new(transfers.clone(), gate.clone(), from_peers, &state)
+            .spooling(store.arrivals(node, false));
 
         // A task gets its own clones of what is listed. Those that compute get a thread too.
         macro_rules! task {
@@ -228,6 +231,7 @@ impl Replica {
             tip: self.follower.tip.clone(),
             serials: self.follower.serials.clone(),
             history: self.follower.history.clone(),
+            transfers: self.follower.transfers.clone(),
             signer,
             store,
         }

@@ -47,7 +47,10 @@ impl Replica {
         let to_quorum = nearest.get(self.node.cluster.quorum() - 2);
         let to_quorum =
             to_quorum.map(|ms| Duration::from_millis((*ms).into()) + URGENT_ASK_PERIOD / 2);
+        let seats = affairs.schedule.chair_and_deputy();
         Status {
+            chair: seats.map(|[chair, _]| chair),
+            deputy: seats.map(|[_, deputy]| deputy),
             clock: self.node.clock_status(self.exposed(), to_quorum),
             settings: Some(*settings),
             keys: affairs.zone_keys().map(|keys| keys.report(&self.node.cluster.origin)),
@@ -87,6 +90,9 @@ impl Replica {
             traffic: self.node.meter.traffic(),
             waiting: affairs.roster.waiting.keys().copied().collect(),
             replacing: affairs.roster.pending.as_ref().map(|pending| pending.card.id),
+            mass_changing_keys: self
+                .stored()
+                .map_or(0, |it| it.state().mass_changing_owners().count() as u32),
             braked_keys: self.stored().map_or(0, |it| it.state().braked_owners().count() as u32),
             frozen: self.stored().is_some_and(|version| version.state().is_frozen()),
             key_period: affairs.period.map_or(0, |period| period.number),
@@ -96,9 +102,9 @@ impl Replica {
             earliest_expiry_s: (self.stored().map(|version| version.state().progress.renewal))
                 .filter(|renewal| renewal.whole)
                 .map(|renewal| renewal.earliest_expiry_s(settings)),
-            state_bytes: self.stored().map_or(0, |version| {
-                version.state().zone.size_bytes() + version.state().books.size_bytes()
-            }),
+            state_bytes: self
+                .stored()
+                .map_or(0, |it| septet_follower::store::state_bytes(it.state())),
             names: self.stored().map_or(0, |version| version.state().zone.len() as u64),
             memory_percent: self.mempool.state_percent(),
             transferred_bytes: self.follower.transfers.received_bytes(),

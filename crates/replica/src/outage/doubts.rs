@@ -8,7 +8,7 @@ use septet_follower::Hooks;
 use septet_ledger::{Affairs, Cluster, Ledger, Progress, Rehearsal, Version, contained};
 use septet_protocol::{
     outage::{Change, MAX_BLOCKS},
-    pacemaker::throttle::SMALL_BLOCK_BYTES,
+    pacemaker::limits::SMALL_BLOCK_BYTES,
 };
 use septet_zone::{Revision, trie::Hash};
 use std::{

@@ -11,7 +11,7 @@ use axum::{
     extract::{ConnectInfo, Path, RawQuery, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
-    routing::get,
+    routing::{get, post},
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
@@ -21,6 +21,7 @@ use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use septet_ledger::{
     PausesProof, Phase, Problem, Status, Version,
     chain::{Chain, Part},
+    names_proof,
     rescue::Unsealed,
     update::acknowledgment::fence_digest,
 };
@@ -130,6 +131,7 @@ pub async fn serve(
         .route("/state", get(zone))
         .route("/changes", get(zone))
         .route("/changes/{volume}/{part}", get(volume))
+        .route("/names", post(names))
         .route("/unsealed", get(unsealed))
         .with_state(port.clone())
         .merge(operators.route_layer(signed))
@@ -345,18 +347,43 @@ async fn zone(
         return NOT_FOR_STRANGERS.into_response();
     }
     let version = async {
-        // An update may be acknowledged before its version is sealed, and the export must have it.
         let replica = &port.replica;
-        let executed = replica.chain.head.with(|head| head.version_height).saturating_sub(1);
-        let _ = tokio::time::timeout(
-            replica.node.timing.query_wait,
-            replica.chain.stored.after(executed),
-        )
-        .await;
-        let version = replica.stored().filter(|version| version.seal().claim.whole)?;
+        let version = sealed_with_all_saved(replica).await?;
         Some(if uri.path() == "/zone" { next_exact(replica, version).await } else { version })
     };
     send_zone(port.exports.begin(from.ip(), &port.export_to), uri.clone(), request, version).await
+}
+
+/// An update may be acknowledged before its version is sealed, and an export must have it.
+async fn sealed_with_all_saved(replica: &Replica) -> Option<Arc<Version>> {
+    let executed = replica.chain.head.with(|head| head.version_height).saturating_sub(1);
+    let stored = replica.chain.stored.after(executed);
+    let _ = tokio::time::timeout(replica.node.timing.query_wait, stored).await;
+    replica.stored().filter(|version| version.seal().claim.whole)
+}
+
+/// The proof for the names in the request's body. It counts as an export, since a name can be large.
+async fn names(
+    State(port): State<Arc<Port>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    request: Body,
+) -> Response {
+    if !is_trusted(&port.replica, &port.export_to, from) {
+        return NOT_FOR_STRANGERS.into_response();
+    }
+    let Some(turn) = port.exports.begin(from.ip(), &port.export_to) else {
+        return TOO_MANY_EXPORTS.into_response();
+    };
+    let Some(names) = read_summary(request).await.and_then(|it| names_proof::parse_request(&it))
+    else {
+        return (StatusCode::BAD_REQUEST, "that is no short list of names\n").into_response();
+    };
+    let Some(version) = sealed_with_all_saved(&port.replica).await else {
+        return NOT_SERVING.into_response();
+    };
+    let origin = port.replica.node.cluster.origin.clone();
+    stream(turn, version, move |version, out| names_proof::write(version, &origin, &names, out))
+        .into_response()
 }
 
 /// A part of a closed volume of the chain of changes. The body is empty if the site lacks it.
@@ -489,6 +516,7 @@ fn write_zone(version: &Version, has: Option<Summary>, mut out: impl Write) -> i
     }
     out.write_all(&encode(&state.prove_accounts()))?;
     out.write_all(&encode(&septet_ledger::undelegated::prove(&state.books)))?;
+    out.write_all(&encode(&septet_ledger::RightsProof::of(&state.books)))?;
     out.flush()
 }
 

@@ -7,7 +7,7 @@
 //! Rule: this goes by the size of the state and not by the memory in use, which a stranger can raise.
 
 use crate::Replica;
-use septet_ledger::{ProblemKind, Status};
+use septet_ledger::ProblemKind;
 use std::{sync::Arc, time::Duration};
 
 /// A replica reports a problem when it needs so many percent of its limit.
@@ -16,7 +16,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 
 /// Call it before `replica` runs. What it returns reports the problem, and never ends.
 pub fn limit(replica: Arc<Replica>, memory_bytes: u64) -> impl Future<Output = ()> {
-    replica.limit_state(memory_bytes / Status::PEAK_MEMORY_PERCENT * 100);
+    replica.limit_state(memory_bytes);
     async move {
         let mut told = None;
         loop {

@@ -128,6 +128,11 @@ impl Own {
                 "Keys that the deletion brake has refused in the last hour.",
                 Some(status.braked_keys.into()),
             ),
+            (
+                "mass_changing_keys",
+                "Keys that have made a mass change in the last hour, or were refused one.",
+                Some(status.mass_changing_keys.into()),
+            ),
             ("frozen", "1 if operators have frozen updates.", Some(status.frozen.into())),
             ("signature_lifetime_seconds", "How long an RRSIG is valid.", Some(lifetime_s.into())),
             (
@@ -172,9 +177,15 @@ impl Scrape {
         let roster =
             sites().zip(&status.roster).map(|((label, _), n)| (label, ConstGauge::new(*n)));
         page.family("site_incarnation", "A site's incarnation in force, by the log.", roster)?;
-        let flags = [
+        let flags: [(_, _, &[Site]); _] = [
             ("site_silent", "1 if this replica does not hear a site.", &status.silent),
-            ("site_not_leading", "1 if a site has lost its turns as leader.", &status.not_leading),
+            ("site_chair", "1 for the site that proposes the blocks.", status.chair.as_slice()),
+            (
+                "site_deputy",
+                "1 for the site that steps in if that fails.",
+                status.deputy.as_slice(),
+            ),
+            ("site_not_leading", "1 if a site is benched as the chair.", &status.not_leading),
             ("site_waiting", "1 if a site's new incarnation awaits a resharing.", &status.waiting),
         ];
         flags.into_iter().try_for_each(|(name, help, set)| {

@@ -27,8 +27,15 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 const SITE_IS_DOWN: Duration = Duration::from_secs(15);
 
 /// These are in the books, which a mirror lacks. Its status leaves them out, since a default would be false.
-const UNKNOWN_FIELDS: [&str; 6] =
-    ["level", "max_level", "serial_period_ms", "key_period", "frozen", "braked_keys"];
+const UNKNOWN_FIELDS: [&str; 7] = [
+    "level",
+    "max_level",
+    "serial_period_ms",
+    "key_period",
+    "frozen",
+    "braked_keys",
+    "mass_changing_keys",
+];
 
 /// What the warden gives a mirror.
 pub struct MirrorSetup {
@@ -156,6 +163,7 @@ struct Told {
     has_caught_up: bool,
     has_served: bool,
     is_in_first_fetch: bool,
+    is_transferring: bool,
     roster_height: u64,
     /// The longest that its replica has allowed, by the table of delays in force.
     query_wait: Duration,
@@ -168,6 +176,10 @@ impl Told {
             && !self.has_caught_up
         {
             self.has_caught_up = true;
+            let exposed = mirror.exposed.view().exposed.clone();
+            warden::report(Report::StateBytes(
+                exposed.map_or(0, |it| it.snapshot.trie().size_bytes()),
+            ));
             warden::report(Report::Loaded);
         }
         self.has_served = self.has_served || mirror.serves();
@@ -175,6 +187,10 @@ impl Told {
             !self.has_served && self.inheriting.strong_count() == 0 && mirror.is_fetching();
         if std::mem::replace(&mut self.is_in_first_fetch, fetches) != fetches {
             warden::report(Report::FirstFetch(fetches));
+        }
+        let transfers = septet_server::is_transferring();
+        if std::mem::replace(&mut self.is_transferring, transfers) != transfers {
+            warden::report(Report::Transferring(transfers));
         }
         let query_wait = mirror.exposed.view().wait_limit;
         if query_wait > self.query_wait {

@@ -58,6 +58,7 @@ pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>, archive: Arc<Archiv
         .route("/history/{name}", get(history))
         .route("/standing/{signer}", get(standing))
         .route("/braked", get(braked))
+        .route("/mass-changes", get(mass_changes))
         .with_state(Arc::new(Desk { replica, export_to, next_stranger, archive }))
 }
 
@@ -168,6 +169,13 @@ async fn braked(
     ConnectInfo(from): ConnectInfo<SocketAddr>,
 ) -> Result<Json<Vec<Standing>>, Failure> {
     desk.tell(from, |state| Ok(state.braked()))
+}
+
+async fn mass_changes(
+    State(desk): State<Arc<Desk>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+) -> Result<Json<Vec<Standing>>, Failure> {
+    desk.tell(from, |state| Ok(state.mass_changers()))
 }
 
 /// It is in wire form, as hex.

@@ -47,7 +47,7 @@ const BACKLOG: i32 = 4096;
 /// For each port. That is a quarter of what the links keep places for, beside the hostile sites.
 const STRANGERS_PER_S: u32 = 32;
 /// From one address to a port of the links. They would make no more handshakes in any second.
-const LINKS_PER_S: u32 = 2 * crate::net::links::HANDSHAKES_PER_S;
+const LINKS_PER_S: u32 = 2 * crate::net::HANDSHAKES_PER_S;
 /// Connections that have been let in, and wait for their stage.
 const MAX_ADMITTED: usize = 16;
 /// After a failure to accept, as for lack of descriptors.

@@ -18,6 +18,7 @@ pub fn orders() -> mpsc::Receiver<Order> {
 pub fn orders_for_voter(send_vote: impl Fn(u64) + Send + 'static) -> mpsc::Receiver<Order> {
     let (sender, orders) = mpsc::channel(MAX_ORDERS);
     std::thread::spawn(move || {
+        septet_server::set_thread_urgent(true);
         let lines = io::stdin().lock().lines().map_while(Result::ok);
         for order in lines.filter_map(|line| parse(&line)) {
             match order {

@@ -16,12 +16,12 @@ use crate::{
     hooks::VoterHooks,
     mempool::{Held, Mempool},
     net::{
-        bundling::Urgency,
         links::{Channel, Outbox},
+        outgoing::Urgency,
     },
     outage::OutageState,
     secrets::Keyring,
-    vote_gate::fitness::witness::Witnessed,
+    vote_gate::{VoteGate, fitness::witness::Witnessed},
 };
 use commonware_macros::select;
 use mailbox::Mailbox;
@@ -182,6 +182,7 @@ pub struct Publisher {
     pub dates: Arc<Dates>,
     pub outage: Arc<OutageState>,
     pub health: Arc<PeerHealth>,
+    pub gate: Arc<VoteGate>,
     pub witnessed: Arc<Witnessed>,
     pub findings: Arc<Findings>,
     pub ballots: Arc<Ballots>,
@@ -259,7 +260,7 @@ impl Publisher {
             let messages = self.step(publication, now);
             publication.handle(Event::Shown, (self.uptime)());
             let leases = publication.leases();
-            self.send(messages, leases, &outbox, &mut told);
+            self.send(messages, is_renewing, leases, &outbox, &mut told);
             if is_surrendering && !leases.owes_release(now) && !leases.owes_report() {
                 self.freshness.0.update(|news| news.surrendered = true);
             }
@@ -298,6 +299,7 @@ impl Publisher {
         self.note_silence(publication.leases());
         self.health.note_paces(*site, publication.leases().paces(now), cluster.quorum(), now);
         let stretch = self.findings.round_trips.lock().growth(*site, timing, cluster.faults());
+        self.health.note_stretch(stretch);
         publication.handle(Event::Stretched(stretch), now);
     }
 
@@ -355,6 +357,7 @@ impl Publisher {
     fn send(
         &self,
         messages: Vec<Addressed>,
+        is_renewing: bool,
         leases: &Leases,
         outbox: &Outbox<Message>,
         told: &mut Told,
@@ -372,19 +375,26 @@ impl Publisher {
             [(None, it)] if it.fenced.records > told.fenced.records => Urgency::WithOthers,
             _ => Urgency::Now,
         };
-        let disk_is_slow = self.health.own_disk_is_slow();
-        let votes_late = self.health.votes_late(self.node.cluster.faults());
+        let (disk_is_slow, flush_ms) = (self.health.own_disk_is_slow(), self.gate.flush_ms());
+        self.health.note_flush_time(self.node.site, flush_ms);
+        let (is_starting, stalls) = (self.health.is_starting(), self.health.recent_stalls());
         let complete = |(to, message): (Option<_>, Message)| {
             let early = early_part(&message).max(told.early);
             *told = Told { fenced: message.fenced, released: message.released, early };
             let tags = to.zip(message.grant).map(|(to, it)| self.keyring.tag_grant(&to, &it));
-            (to, Message { disk_is_slow, votes_late, tags: tags.unwrap_or_default(), ..message })
+            let tags = tags.unwrap_or_default();
+            (to, Message { disk_is_slow, is_starting, flush_ms, stalls, tags, ..message })
         };
-        outbox.post(urgency, messages.into_iter().map(complete));
+        match is_renewing {
+            true => outbox.post_with_heartbeats(messages.into_iter().map(complete)),
+            false => outbox.post(urgency, messages.into_iter().map(complete)),
+        }
     }
 
     /// Rule: a grant counts only if its grantor has a voting key that the newest fence names.
     fn receive(&self, publication: &mut Publication, from: Peer, mut message: Message) {
+        self.health.note_heartbeat(from, &message);
+        self.health.note_flush_time(from.site, message.flush_ms);
         let key = publication.leases().voting_key_of(&from.identity);
         let Message { grant, tags, .. } = &mut message;
         grant.take_if(|grant| !key.is_some_and(|key| self.keyring.is_tagged_by(key, grant, tags)));
@@ -432,7 +442,6 @@ impl Publisher {
         let before = self.findings.silent.update(|old| std::mem::replace(old, silent.clone()));
         let behind = self.node.peers().filter(|site| leases.trails(*site, RETAINED_BLOCKS));
         self.health.note_absent(&silent, behind.collect(), self.node.meter.now());
-        self.health.note_late_voters([leases.late_voters(), silent.clone()].concat());
         if before != silent {
             tracing::info!(?silent, "the sites in reach have changed");
         }

@@ -1,6 +1,7 @@
 //! All that uses this replica's share of the zone key: the [`rounds`] of signing, and [resharing](reshare).
 //! The requests for [`ticks`] are its other notices.
 
+mod crew;
 mod reshare;
 mod rounds;
 mod ticks;

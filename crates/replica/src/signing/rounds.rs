@@ -1,12 +1,13 @@
 //! Carries the two rounds of each batch between sites (DESIGN.md, section 4).
 //!
-//! Each batch has a task of its own, so batches overlap and large ones spread over the cores.
+//! Each batch has a task of its own, so batches overlap, and large ones spread over the [`Crew`].
 //! Rule: a replica repeats both rounds on request until it has stored a seal that covers the
 //! batch. So a task outlives its signatures, and ends only when it is retired.
 
+use super::crew::Crew;
 use crate::{
     hooks::VoterHooks,
-    net::{bundling::Urgency, inbox::Inbox, links::Outbox},
+    net::{inbox::Inbox, links::Outbox, outgoing::Urgency},
     secrets::Keyring,
 };
 use commonware_macros::select;
@@ -40,13 +41,11 @@ const PARTS: usize = 4;
 const MIN_PART_MESSAGES: usize = 256;
 /// A packet with so many words fits the lane.
 const MAX_ROW_WORDS: usize = 1024;
-/// A batch up to this size takes about a millisecond in all, and needs no thread of its own.
+/// A batch up to this size takes about a millisecond in all, and stays on the runtime's thread.
 const SMALL_BATCH_MESSAGES: usize = 32;
-/// From this size a batch's thread ends with it. One of the pool would live on, and keep megabytes.
-const LARGE_BATCH_MESSAGES: usize = MIN_PART_MESSAGES + 1;
 /// Packets held from each site for batches that this replica has not yet begun, and their words.
 const MAX_EARLY_PACKETS: usize = 1024;
-const MAX_EARLY_WORDS: usize = 256 * MAX_ROW_WORDS;
+const MAX_EARLY_WORDS: usize = 512 * MAX_ROW_WORDS;
 /// Packets from each site that wait for one batch's task. No site can crowd out another's.
 const MAX_QUEUED_PACKETS: usize = 8;
 const MAX_RETRY: Duration = Duration::from_secs(1);
@@ -101,6 +100,7 @@ impl Signers {
 
 pub struct Signer<E> {
     ctx: E,
+    crew: Crew,
     node: Arc<Node>,
     chain: Arc<Chain>,
     peers: Arc<Peers>,
@@ -153,6 +153,7 @@ impl<E: Runtime> Signer<E> {
         outbox: Outbox<Message>,
     ) -> Self {
         Self {
+            crew: Crew::start(&ctx),
             ctx,
             node,
             chain,
@@ -237,16 +238,17 @@ impl<E: Runtime> Signer<E> {
             (self.hooks.clone(), self.links_made.clone(), self.outbox.clone());
         let (share, roster) = (signers.share(key).clone(), signers.roster.clone());
         self.hooks.sign(id, &share, &messages);
-        let ctx = self.ctx.child("batch");
-        let ctx = match messages.len() {
-            LARGE_BATCH_MESSAGES.. => ctx.dedicated(),
-            count => ctx.shared(count > SMALL_BATCH_MESSAGES),
-        };
-        let signing = ctx.spawn(move |mut ctx| async move {
+        let is_small = messages.len() <= SMALL_BATCH_MESSAGES;
+        // When its packets leave, before its block is final and afterwards.
+        let urgencies = match id.part {
+            // No update waits for a seal, and between far sites a proof waits long for it anyway.
+            BatchId::SEAL_PART if node.timing.is_far() => [Urgency::Later; 2],
+            BatchId::SEAL_PART => [Urgency::Now; 2],
             // Round 1 is needed only when the votes beside it have arrived.
-            let is_beside_votes =
-                id.part != BatchId::SEAL_PART && messages.len() <= SMALL_BATCH_MESSAGES;
-            let urgency = if is_beside_votes { Urgency::WithOthers } else { Urgency::Now };
+            _ if is_small => [Urgency::WithOthers, Urgency::Now],
+            _ => [Urgency::Now; 2],
+        };
+        let sign = move |mut ctx: E| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);
             batch.suspect(peers.lies().into_keys());
             let mut rounds = Rounds {
@@ -261,19 +263,17 @@ impl<E: Runtime> Signer<E> {
                 repeated_at: BTreeMap::new(),
             };
             select! {
-                _ = rounds.run(ctx, urgency, &mut packets, committed) => {},
+                _ = rounds.run(&ctx, urgencies, &mut packets, committed) => {},
                 _ = chain.sealed.after(id.height - 1) => {},
             }
-            (rounds, packets)
-        });
-        // It waits for the disk without a thread. The disk needs one of the same pool, and a
-        // thousand versions can pile up while a fetched one is written.
-        self.ctx.child("repeat").spawn(move |ctx| async move {
-            let Ok((mut rounds, mut packets)) = signing.await else { return };
             while let Some(queued) = packets.recv().await {
                 rounds.hear(queued, ctx.current());
             }
-        });
+        };
+        match self.ctx.child("batch") {
+            ctx if is_small => drop(ctx.spawn(sign)),
+            ctx => self.crew.run(sign(ctx)),
+        }
     }
 
     /// Routes packets to their batches, and retires those that a stored seal covers.
@@ -333,13 +333,13 @@ struct Rounds {
 impl Rounds {
     async fn run(
         &mut self,
-        ctx: impl Runtime,
-        first_urgency: Urgency,
+        ctx: &impl Runtime,
+        [first_urgency, urgency]: [Urgency; 2],
         packets: &mut mpsc::UnboundedReceiver<Queued>,
         mut committed: oneshot::Receiver<Done>,
     ) {
         let mut links_made = self.links_made.get();
-        self.tell_all(1, false, if committed.is_empty() { first_urgency } else { Urgency::Now });
+        self.tell_all(1, false, if committed.is_empty() { first_urgency } else { urgency });
         let done = loop {
             select! {
                 done = &mut committed => match done {
@@ -364,7 +364,7 @@ impl Rounds {
                 "a signature share was miscalculated: test the memory"
             );
             if self.batch.rounds_ready() > rounds_sent {
-                self.tell_all(rounds_sent + 1, false, Urgency::Now);
+                self.tell_all(rounds_sent + 1, false, urgency);
                 rounds_sent = self.batch.rounds_ready();
             }
             if let Some(signatures) = self.batch.signatures() {

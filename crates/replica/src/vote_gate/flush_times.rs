@@ -20,12 +20,15 @@ pub enum Volume {
 #[derive(Default)]
 pub struct FlushTimes {
     slow: [Option<(Duration, Duration)>; 2],
+    last: [(Duration, Duration); 2],
+    pub disk_busy_since: Option<Duration>,
     reported: Option<String>,
 }
 
 impl FlushTimes {
     /// Gives the text of the problem, if there is one.
     fn note(&mut self, volume: Volume, time: Duration, now: Duration) -> Option<String> {
+        self.last[volume as usize] = (now, time);
         let slow = &mut self.slow[volume as usize];
         let (since, least) = slow.unwrap_or((now, time));
         *slow = (time >= SLOW).then_some((since, least.min(time)));
@@ -39,6 +42,21 @@ impl FlushTimes {
 }
 
 impl VoteGate {
+    /// How long the last flush of its disk and that of its witness took together. One that is under way counts
+    /// if it has taken longer, so that the peers learn of a slowness before it has cost a term.
+    pub fn flush_ms(&self) -> u16 {
+        let (now, witness_busy_since) = ((self.node.uptime)(), self.witnessed.waiting_since());
+        let times = self.flush_times.lock();
+        let volumes = times.last.iter().zip([times.disk_busy_since, witness_busy_since]);
+        // A volume that has had time for another flush holds nothing up, and may be well again.
+        let of_volume = |(&(ended_at, last), since): (&(Duration, Duration), Option<Duration>)| {
+            let last = if now < ended_at + 2 * last + SLOW { last } else { Duration::ZERO };
+            now.saturating_sub(since.unwrap_or(now)).max(last)
+        };
+        let time: Duration = volumes.map(of_volume).sum();
+        time.as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
     /// A flush of `volume` has taken this `time`.
     pub fn note_flush(&self, volume: Volume, time: Duration) {
         let mut times = self.flush_times.lock();

@@ -12,8 +12,13 @@ pub struct EpochKeeper {
 }
 
 impl Keeper for EpochKeeper {
+    fn note_flush_begins(&self) {
+        self.gate.flush_times.lock().disk_busy_since = Some((self.gate.node.uptime)());
+    }
+
     fn note_flush(&self, last_view: u64, time: Duration) {
         self.gate.note_journaled((self.epoch, last_view));
+        self.gate.flush_times.lock().disk_busy_since = None;
         self.gate.note_flush(Volume::Disk, time);
     }
 

@@ -5,7 +5,7 @@ use crate::{genesis::read_delays, import, process::now_s, registrar};
 use anyhow::{Context, Result, ensure};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Cluster, DeletionLimit, Level, Quota, Role, SerialPeriod, Site,
+    Cluster, DeletionLimit, Level, Quota, RedirectionLimit, Role, SerialPeriod, Site,
     operators::{Action, Operator, Prior, Verb},
 };
 use septet_warden::files;
@@ -38,7 +38,7 @@ pub enum Wish {
         #[arg(value_parser = registrar::parse_name)]
         registrar: String,
     },
-    /// Set what a registrar may leave in the state, or delete in an hour. A limit that is left out stays
+    /// Set what a registrar may leave in the state, or change in an hour. A limit that is left out stays
     /// as it is. With no option, growth and outcomes get their defaults: 512 MiB and 4,000,000
     SetQuota {
         /// Without one, it is for every registrar that has no quota of its own
@@ -54,6 +54,12 @@ pub enum Wish {
         /// or 0.1% of the zone if that is more
         #[arg(long, value_name = "N|default|off", value_parser = parse_deletions)]
         deletions_per_hour: Option<DeletionLimit>,
+        /// How many names its key may redirect, delete or leave without their DS records in an hour.
+        /// `default` refuses none, and raises an alert at a mass change. `off` raises none either.
+        /// This limit takes an order of its own
+        #[arg(long, value_name = "N|default|off", value_parser = parse_redirections)]
+        #[arg(conflicts_with_all = ["growth_mib", "outcomes", "deletions_per_hour"])]
+        redirections_per_hour: Option<RedirectionLimit>,
     },
     /// Set which delegations a registrar's key may change
     SetRole {
@@ -248,7 +254,10 @@ impl Wish {
             Self::ChangeKey { key } => Action::ChangeKey(registrar::load_public(&key)?),
             Self::Suspend { registrar } => Action::Suspend { registrar },
             Self::Reinstate { registrar } => Action::Reinstate { registrar },
-            Self::SetQuota { registrar, growth_mib, outcomes, deletions_per_hour } => {
+            Self::SetQuota { registrar, redirections_per_hour: Some(limit), .. } => {
+                Action::LimitRedirections { registrar, limit }
+            }
+            Self::SetQuota { registrar, growth_mib, outcomes, deletions_per_hour, .. } => {
                 let quota = Quota {
                     growth_mib: growth_mib.unwrap_or(Quota::DEFAULT.growth_mib),
                     outcomes: outcomes.unwrap_or(Quota::DEFAULT.outcomes),
@@ -336,6 +345,14 @@ fn take_registrar(
         "give the names or --from FILE, and then a registrar, --to-registry or --to-nobody"
     );
     to.map(|to| registrar::parse_name(&to)).transpose()
+}
+
+fn parse_redirections(text: &str) -> Result<RedirectionLimit> {
+    Ok(match parse_deletions(text)? {
+        DeletionLimit::Off => RedirectionLimit::Off,
+        DeletionLimit::Standard => RedirectionLimit::Alarm,
+        DeletionLimit::PerHour(limit) => RedirectionLimit::PerHour(limit),
+    })
 }
 
 fn parse_deletions(text: &str) -> Result<DeletionLimit> {

@@ -43,6 +43,7 @@ pub(super) fn run(cluster: &Cluster, key_file: &Path) -> Result<()> {
     note(format_args!("operators: {}", operators.join(", ")));
     let registrars = Vec::from_iter(genesis.registrars.iter().map(|it| printable(&it.name)));
     note(format_args!("registrars: {}", registrars.join(", ")));
+    crate::backup::note_rights(genesis);
     note(genesis::fingerprint(genesis));
     note("if all that is right, send the fingerprint and this line to the others:");
     let mut mandate = unapproved(cluster);

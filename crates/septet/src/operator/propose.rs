@@ -19,8 +19,7 @@ use std::path::{Path, PathBuf};
 const OVERHEAD_BYTES: usize = 512;
 const PREVIEWS_AT_ONCE: usize = 24;
 const REFUSED: &str = "the sites would refuse this order";
-const ADVICE: &str =
-    "check --cluster, that the sites are serving, and that this machine is in their export_to";
+const ADVICE: &str = "check --cluster, that the sites serve and run this release, and that this machine is in their export_to";
 
 /// How the sites are asked what an order would do.
 #[derive(Debug, Default, clap::Args)]

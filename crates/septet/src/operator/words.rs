@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, Result};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    Cluster, Delays, DeletionLimit, Quota, Role, SiteCard,
+    Cluster, Delays, DeletionLimit, Quota, RedirectionLimit, Role, SiteCard,
     operators::{Action, Operator, Prior, Verb},
 };
 use septet_zone::{Name, import::typed_record, loadable, rdata_text};
@@ -94,15 +94,16 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
         ),
         Action::SetBrake { registrar, deletions, quota } => format!(
             "let {} remove {} in an hour{}",
-            registrar.as_ref().map_or("each key without a limit of its own".into(), |name| {
-                format!("registrar {name}, whatever the default limit is or becomes,")
-            }),
+            limited_key(registrar.as_deref()),
             deletions_text(*deletions),
             quota.map_or(String::new(), |quota| {
                 let rest = Action::SetQuota { registrar: registrar.clone(), quota };
                 format!(", and {}", describe(&rest, cluster))
             })
         ),
+        Action::LimitRedirections { registrar, limit } => {
+            format!("let {} {}", limited_key(registrar.as_deref()), redirections_text(*limit))
+        }
         Action::AddRegistrar(new) => format!("admit, and give to registrar {}", keyed(new)),
         Action::ChangeKey(new) => format!("void the old key, and give to {}", keyed(new)),
         Action::Suspend { registrar } => format!("suspend registrar {registrar}"),
@@ -228,6 +229,21 @@ pub(super) fn do_to(verb: &Verb, what: &str) -> String {
     }
 }
 
+fn limited_key(registrar: Option<&str>) -> String {
+    registrar.map_or("each key without a limit of its own".into(), |name| {
+        format!("registrar {name}, whatever the default limit is or becomes,")
+    })
+}
+
+fn redirections_text(limit: RedirectionLimit) -> String {
+    let names = match limit {
+        RedirectionLimit::Off => "any number of names, without an alert".into(),
+        RedirectionLimit::Alarm => "any number of names, with an alert at a mass change".into(),
+        RedirectionLimit::PerHour(limit) => format!("{limit} names in an hour"),
+    };
+    format!("redirect, delete or take the DS records from {names}")
+}
+
 fn deletions_text(limit: DeletionLimit) -> String {
     match limit {
         DeletionLimit::Off => "any number of delegations".into(),
@@ -296,6 +312,7 @@ fn condition(prior: &Prior) -> String {
             let shares = Vec::from_iter(most.iter().map(share)).join(", ");
             format!("each still has the same owner. Of those with the most, {shares}")
         }
+        Prior::Redirections(limit) => format!("it may still {}", redirections_text(*limit)),
         Prior::Role(role) => format!("its role is still {role}"),
         Prior::Brake { deletions, quota } => format!(
             "it may still remove {} in an hour{}",

@@ -94,6 +94,7 @@ fn join(folder: &Folder, given: &FoundingFiles) -> Result<()> {
     );
     install(folder, &genesis, [&zone.trie, &Trie::default()])?;
     say(format_args!("site {} has joined {}", card.id, genesis.origin));
+    crate::backup::note_rights(&genesis);
     say(genesis::fingerprint(&genesis));
     Ok(())
 }

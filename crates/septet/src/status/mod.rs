@@ -69,6 +69,10 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if summary.braked_keys > 0 {
         summary.advice.extend(brake::details(&septet_client::operators::braked(&cluster)));
     }
+    if summary.mass_changing_keys > 0 {
+        let keys = septet_client::operators::mass_changers(&cluster);
+        summary.advice.extend(brake::mass_change_details(&keys));
+    }
     if !options.json {
         say(&summary);
         return Ok((summary.health as u8).into());

@@ -55,6 +55,9 @@ impl Display for Summary {
             renewal.unwrap_or_default()
         )?;
         writeln!(f, "level {}, release {}", or_dash(self.level), self.releases)?;
+        if let Some((chair, deputy)) = self.chair.zip(self.deputy) {
+            writeln!(f, "site {chair} is the chair, and site {deputy} its deputy")?;
+        }
         if !self.keys.keys.is_empty() {
             writeln!(f, "{}", super::keys::line(&self.keys))?;
         }
@@ -104,7 +107,7 @@ fn cells(row: &Row) -> [String; HEADING.len()] {
         by("lied", &row.caught_lying_by),
         by("suspected", &row.suspected_by),
         by("silent", &row.unheard_by),
-        (!row.leads).then(|| "may not lead".into()),
+        (!row.leads).then(|| "benched".into()),
     ];
     [
         row.id.to_string(),

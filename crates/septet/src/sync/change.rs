@@ -16,7 +16,7 @@ use std::{
 /// So many records fit into one update, however long their names are.
 const FEW_RECORDS: usize = 10;
 
-pub(super) struct Change {
+pub(crate) struct Change {
     pub name: Name,
     pub old: Domain,
     pub new: Domain,
@@ -30,7 +30,7 @@ pub(super) struct Change {
 
 /// The most important thing that a change does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     Create,
     Change,
     Transfer,
@@ -96,6 +96,14 @@ impl Change {
             Some(parts) => parts.iter().flat_map(|it| it.updates(origin, fits)).collect(),
             None => vec![self.update(origin, false)],
         }
+    }
+
+    /// That update, or else one that makes a first part of the change. Its sender must read the name
+    /// again for the rest.
+    pub fn first_update(&self, origin: &Name, fits: &impl Fn(&Update) -> bool) -> Update {
+        self.in_one_update(origin, fits)
+            .or_else(|| Some(self.halves()?[0].first_update(origin, fits)))
+            .unwrap_or_else(|| self.update(origin, false))
     }
 
     /// Two changes that make this one. The hosts that lose addresses come first, then the name

@@ -12,10 +12,10 @@ use crate::{
 };
 use anyhow::Result;
 use septet_zone::{
-    Name, Owner,
+    Leaf, Name, Owner,
     import::{Note, Unusable},
     marks::Holds,
-    undelegated::hosts_by_name,
+    undelegated::{hosts_by_name, own_leaves},
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -78,7 +78,7 @@ impl Files {
         }));
         let zone = Zone::new(origin, zone.trie, undelegated, marked);
         Ok(Self {
-            orphan_hosts: hosts_by_name(zone.draft.leaves()),
+            orphan_hosts: hosts_by_name(own_leaves(&zone.draft).iter().map(|it| Leaf::new(it))),
             absent_servers: zone.absent_servers(),
             zone,
             owners,

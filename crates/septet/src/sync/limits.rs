@@ -9,11 +9,11 @@ use anyhow::{Result, bail, ensure};
 use septet_ledger::{Role, Standing};
 use septet_zone::frame::HOW_TO_CLOSE;
 
-const DEFAULT_PERCENT: f64 = 5.0;
+pub(crate) const DEFAULT_PERCENT: f64 = 5.0;
 /// A registrar may drop so many of its names in any case, however few it has.
 const FEW_NAMES: usize = 100;
 
-pub(super) fn parse_percent(text: &str) -> Result<f64, &'static str> {
+pub(crate) fn parse_percent(text: &str) -> Result<f64, &'static str> {
     let percent = text.strip_suffix('%').unwrap_or(text).trim().parse().ok();
     percent.filter(|it| (0.0..=100.0).contains(it)).ok_or("expected a number from 0 to 100")
 }

@@ -6,15 +6,15 @@
 //! between runs, so after any failure it is simply run again.
 
 mod age;
-mod change;
+pub(crate) mod change;
 mod files;
-mod limits;
-mod plan;
-mod send;
+pub(crate) mod limits;
+pub(crate) mod plan;
+pub(crate) mod send;
 #[cfg(test)]
 mod tests;
-mod watch;
-mod zone;
+pub(crate) mod watch;
+pub(crate) mod zone;
 
 use crate::{
     process::{log_to_stderr, note, say},
@@ -40,11 +40,11 @@ use std::{
 };
 use watch::Watch;
 
-const WANTED: Wanted = Wanted { owners: true, at_once: true };
+pub(crate) const WANTED: Wanted = Wanted { owners: true, at_once: true };
 /// A warning lists so many names.
 const EXAMPLES: usize = 5;
 /// The exit status if all names that still differ may have changed since the files were written.
-const CHANGED_LATER: u8 = 3;
+pub(crate) const CHANGED_LATER: u8 = 3;
 
 /// What to match, and who sends.
 #[derive(Debug, clap::Args)]
@@ -179,7 +179,7 @@ fn make_plan(
             (septet_client::current_status(&cluster), operators::standing(&cluster, &name))
         });
         let tell = move |done| _ = teller.try_send(done);
-        let zone = septet_client::fetch(&own, WANTED, tell)?;
+        let zone = crate::export::fetch(&own, WANTED, tell)?;
         ensure!(
             zone.is_fresh,
             "too few sites vouch that their zone is the newest: see `septet status`"
@@ -220,7 +220,7 @@ fn still_different(names: &[Name], cluster: &Cluster, files: &Files, sender: &Se
     let look_again = || {
         let mut progress = Progress::new();
         let show = move |done| progress.show("fetching the zone again", Some(done));
-        let zone = septet_client::fetch(cluster, WANTED, show).ok().filter(|it| it.is_fresh)?;
+        let zone = crate::export::fetch(cluster, WANTED, show).ok().filter(|it| it.is_fresh)?;
         Some(Plan::new(zone, files, sender, None))
     };
     let Some(plan) = names.first().and_then(|_| look_again()) else { return names.into() };

@@ -18,7 +18,7 @@ use septet_zone::{
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The key that sends the updates.
-pub(super) struct Sender {
+pub(crate) struct Sender {
     pub standing: Standing,
     /// The name that it signs under.
     pub signer: Name,
@@ -26,7 +26,7 @@ pub(super) struct Sender {
 
 /// Why a name cannot be made to match.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
-pub(super) enum Obstacle {
+pub(crate) enum Obstacle {
     #[error("it is the registry's own name, so this takes the operators' order")]
     OfRegistry,
     #[error("it belongs to another registrar")]
@@ -130,10 +130,7 @@ impl Plan {
         let zone = Zone::new(snapshot.origin(), snapshot.trie().clone(), undelegated, marked);
         let (mut plan, mut changes) = (Self::default(), Vec::new());
         let own = registrars.iter().find(|it| *it.1 == sender.standing.registrar).map(|it| *it.0);
-        for owner in zone.owners() {
-            plan.delegations += 1;
-            plan.own_delegations += usize::from(Some(owner) == own);
-        }
+        (plan.delegations, plan.own_delegations) = zone.count_delegations(own);
 
         let is_moved = |old, new| files.registrar(new).is_some_and(|it| it != registrars[&old]);
         let (sides, mut names) = ([&zone, &files.zone], zone.differences(&files.zone, is_moved));
@@ -267,7 +264,8 @@ impl Plan {
                 (rest == Some(Obstacle::NoServers), Obstacle::NoServers),
                 (is_unlisted, Obstacle::Unlisted),
             ];
-            let obstacle = first_of(obstacles).or(line).or(sender.obstacle(&change, marks, files));
+            let obstacle =
+                first_of(obstacles).or(line).or(sender.obstacle(&change, marks, files.releases));
             // The history has an order for a host under the host's name.
             let hosts = old.records.iter().chain(&new.records).map(|it| &it.name);
             let known_owner = files.listed(name).or((!is_backend).then_some(&new.owner));
@@ -341,7 +339,7 @@ fn domain(zone: &Zone, registrars: &BTreeMap<Owner, String>, name: &Name) -> Dom
 }
 
 /// A delegation cannot be made while there is one above or below it.
-fn in_rounds(changes: Vec<Change>) -> [Vec<Change>; 3] {
+pub(crate) fn in_rounds(changes: Vec<Change>) -> [Vec<Change>; 3] {
     let created = changes.iter().filter(|it| it.kind() == Kind::Create);
     let created: HashSet<Name> = created.map(|it| it.name.clone()).collect();
     let above: HashSet<Name> = created.iter().flat_map(|it| it.iter_suffixes().skip(1)).collect();
@@ -396,7 +394,7 @@ impl Sender {
     }
 
     /// Foresees a refusal, so that a dry run shows it.
-    fn obstacle(&self, change: &Change, marks: Marks, files: &Files) -> Option<Obstacle> {
+    pub fn obstacle(&self, change: &Change, marks: Marks, releases: bool) -> Option<Obstacle> {
         let Change { old, new, .. } = change;
         let is_anothers = |it: &Domain| {
             self.standing.role == Role::Registrar
@@ -415,7 +413,7 @@ impl Sender {
             (marks.is_locked, Obstacle::Locked),
             (marks.is_reserved && change.kind() == Kind::Create, Obstacle::Reserved),
             (old.holds.iter().chain(new.holds.iter()).any(outranks), Obstacle::HoldOutranks),
-            (lifts_a_hold && change.kind() != Kind::Delete && !files.releases, Obstacle::Held),
+            (lifts_a_hold && change.kind() != Kind::Delete && !releases, Obstacle::Held),
         ];
         first_of(obstacles)
     }

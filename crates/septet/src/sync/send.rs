@@ -11,11 +11,12 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
 
 /// The codes of a prerequisite that has failed (RFC 2136 section 3.2).
-const CHANGED: [Rcode; 4] = [Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
+pub(crate) const CHANGED: [Rcode; 4] =
+    [Rcode::NXDOMAIN, Rcode::YXDOMAIN, Rcode::NXRRSET, Rcode::YXRRSET];
 
 /// Numbers of updates. The rest were not sent.
 #[derive(Default)]
-pub(super) struct Outcomes {
+pub(crate) struct Outcomes {
     pub saved: usize,
     /// The names that had changed since the zone was read.
     pub overtaken: Vec<Name>,
@@ -23,7 +24,7 @@ pub(super) struct Outcomes {
     pub unknown: usize,
 }
 
-pub(super) fn send(
+pub(crate) fn send(
     cluster: &Cluster,
     key: RegistrarKey,
     rounds: [Vec<Change>; 3],
@@ -74,7 +75,7 @@ pub(super) fn send(
 }
 
 /// Whether `update` is within the limits of one message from `signer`.
-pub(super) fn fits(update: &Update, origin: &Name, signer: &Name) -> bool {
+pub(crate) fn fits(update: &Update, origin: &Name, signer: &Name) -> bool {
     // Its signatures are as long as those of the real key.
     let key = RegistrarKey::generate(signer.clone());
     let signed = update.sign(&key, SystemTime::now(), DEFAULT_LIFETIME);

@@ -85,6 +85,7 @@ impl Registry {
             is_fresh: true,
             registrars: (0..).map(Owner).zip(["@", "r1", "r2", "r3"].map(String::from)).collect(),
             signers: Default::default(),
+            keys: None,
             undelegated: undelegated::proven_by(&proof, &root).unwrap(),
             marked: undelegated::marked_by(&proof, &root).unwrap(),
         }

@@ -19,7 +19,7 @@ const INTERVAL: Duration = Duration::from_secs(10);
 
 /// The last proof, which reaches back to the plan's count.
 #[derive(Clone, Default)]
-pub(super) struct Watch(Arc<Mutex<Option<LastChanges>>>);
+pub(crate) struct Watch(Arc<Mutex<Option<LastChanges>>>);
 
 impl Watch {
     /// Follows on from the first `count` changes, which `floor` has sealed. The plan has taken its `age`.

@@ -5,14 +5,15 @@ use rayon::prelude::*;
 use septet_zone::{
     Draft, Leaf, Name, Owner, Place, Record, Trie,
     marks::{Holds, Marked, Marks},
-    trie::Key,
+    nsec3,
+    trie::Prefix,
     undelegated::Undelegated,
 };
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// What an update can change of one name.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Domain {
+pub(crate) struct Domain {
     /// Its registrar. Empty for a name that is free.
     pub owner: String,
     /// Sorted. Without NS records they are orphan glue.
@@ -79,47 +80,53 @@ impl Zone {
         sorted(records.collect())
     }
 
-    /// The owner of each delegation, in the DNS or on hold.
-    pub fn owners(&self) -> impl Iterator<Item = Owner> {
-        let cuts = self.trie.iter().map(|(_, leaf)| Leaf::new(leaf)).filter(Leaf::is_delegation);
+    /// How many delegations there are, in the DNS or on hold, and how many of them are `own`'s.
+    pub fn count_delegations(&self, own: Option<Owner>) -> (usize, usize) {
+        let count = |(all, owned), owner| (all + 1, owned + usize::from(Some(owner) == own));
+        let parts = self.draft.read_in_parts(|leaves| {
+            leaves.filter(Leaf::is_delegation).map(|leaf| leaf.owner()).fold((0, 0), count)
+        });
+        let in_dns = parts.into_iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         let held = self.marked.values().filter(|it| it.marks.holds.any());
-        cuts.map(|leaf| leaf.owner()).chain(held.filter_map(|it| self.owner(&it.name)))
+        held.filter_map(|it| self.owner(&it.name)).fold(in_dns, count)
     }
 
     /// The name servers in use that lie in the zone, in no delegation, and have no records.
     pub fn absent_servers(&self) -> HashSet<Name> {
-        let servers = self.draft.leaves().flat_map(|leaf| {
-            let all = leaf.rrset(Rtype::NS).into_iter().flat_map(|it| it.rdatas());
-            all.filter(|it| it.ends_with(self.draft.origin().as_slice()))
-        });
-        let names = HashSet::<&[u8]>::from_iter(servers).into_iter();
+        let (origin, read) =
+            (self.draft.origin(), |name: &Name| self.trie.read(&nsec3::hash(name.as_slice())));
         let is_absent = |name: &Name| {
-            name.ends_with(self.draft.origin())
-                && self.draft.leaf(name.as_slice()).is_none_or(|it| it.is_empty_non_terminal())
-                && !name
-                    .iter_suffixes()
-                    .any(|it| self.draft.leaf(it.as_slice()).is_some_and(|it| it.is_delegation()))
+            let mut below_apex = name.iter_suffixes().take_while(|it| it != origin);
+            name.ends_with(origin)
+                && !below_apex.any(|it| read(&it).is_some_and(|it| Leaf::new(&it).is_delegation()))
+                && read(name).is_none_or(|it| Leaf::new(&it).is_empty_non_terminal())
         };
-        names.flat_map(|it| Name::from_octets(it.to_vec().into())).filter(is_absent).collect()
+        let parts = self.draft.read_in_parts(|leaves| {
+            let servers =
+                leaves.filter_map(|leaf| leaf.rrset(Rtype::NS)).flat_map(|it| it.rdatas());
+            let names =
+                HashSet::<&[u8]>::from_iter(servers.filter(|it| it.ends_with(origin.as_slice())));
+            let names = names.into_iter().flat_map(|it| Name::from_octets(it.to_vec().into()));
+            Vec::from_iter(names.filter(is_absent))
+        });
+        parts.into_iter().flatten().collect()
     }
 
     /// The names at which the two zones have other records, or delegations of which `is_moved`.
-    /// Both tries are in the same order, so this reads each once and decodes nothing.
+    /// Both tries are in the same order, so this merges them, and keeps no leaf.
     pub fn differences(
         &self,
         other: &Self,
         is_moved: impl Fn(Owner, Owner) -> bool + Sync,
     ) -> Vec<Name> {
-        let in_part = |first: u8| {
-            let start: Key = std::array::from_fn(|at| if at == 0 { first } else { 0 });
-            let [mut ours, mut theirs] = [self, other].map(|zone| {
-                zone.trie.iter_from(&start).take_while(move |(key, _)| key[0] == first).peekable()
-            });
+        let in_part = |part| {
+            let [mut ours, mut theirs] = [self, other].map(|zone| zone.trie.scan(part).peekable());
             let mut names = Vec::new();
             while let Some(key) = ours.peek().into_iter().chain(theirs.peek()).map(|it| it.0).min()
             {
-                let [a, b] = [&mut ours, &mut theirs]
-                    .map(|leaves| leaves.next_if(|it| it.0 == key).map(|it| Leaf::new(it.1)));
+                let entries =
+                    [&mut ours, &mut theirs].map(|leaves| leaves.next_if(|it| it.0 == key));
+                let [a, b] = entries.each_ref().map(|it| it.as_ref().map(|it| Leaf::new(&it.1)));
                 let cuts = a.zip(b).filter(|(a, b)| a.is_delegation() && b.is_delegation());
                 if a.into_iter().flat_map(content).ne(b.into_iter().flat_map(content))
                     || cuts.is_some_and(|(a, b)| is_moved(a.owner(), b.owner()))
@@ -131,7 +138,7 @@ impl Zone {
             }
             names
         };
-        (0..=u8::MAX).into_par_iter().flat_map_iter(in_part).collect()
+        Vec::from_iter(Prefix::all_of(8)).into_par_iter().flat_map_iter(in_part).collect()
     }
 }
 
@@ -156,11 +163,11 @@ fn content(leaf: Leaf<'_>) -> impl Iterator<Item = (&[u8], Rtype, u32, [&[u8]; 2
     own.chain(leaf.glue().map(|it| (it.name, it.rtype, it.ttl, [it.rdata, &[]])))
 }
 
-pub(super) fn is_glue(record: &Record) -> bool {
+pub(crate) fn is_glue(record: &Record) -> bool {
     matches!(record.rtype, Rtype::A | Rtype::AAAA)
 }
 
-pub(super) fn sorted(mut records: Vec<Record>) -> Vec<Record> {
+pub(crate) fn sorted(mut records: Vec<Record>) -> Vec<Record> {
     records.sort();
     records
 }

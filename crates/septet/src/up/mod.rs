@@ -65,6 +65,10 @@ pub struct Options {
     /// Make keys for r1 to rN, besides any other registrar in --owners [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     registrars: Option<u32>,
+    /// In place of --registrars: a backup's file `registrars`. They keep their roles and limits, and
+    /// get new keys
+    #[arg(long, value_name = "FILE", conflicts_with = "registrars")]
+    restore_registrars: Option<PathBuf>,
     /// 4, 7 or 10 sites, of which 1, 2 or 3 may fail [default: 7]
     #[arg(long, value_name = "N", value_parser = parse_sites)]
     sites: Option<Site>,
@@ -158,8 +162,9 @@ fn resume(dir: &Dir, options: &Options, memory: Memory) -> Result<(Genesis, Memo
          genesis.json): leave those options out to resume it, or choose another --dir"
     );
     note(format_args!("resuming {origin} with {sites} sites, from {name}"));
-    if options.zone.is_some() || options.owners.is_some() || options.registrars.is_some() {
-        note("--zone, --owners and --registrars count only for a new cluster");
+    let files = [&options.zone, &options.owners, &options.restore_registrars];
+    if files.iter().any(|it| it.is_some()) || options.registrars.is_some() {
+        note("--zone, --owners and the options for registrars count only for a new cluster");
     }
 
     let mirrors = options.mirrors.unwrap_or(memory.mirrors);

@@ -7,6 +7,7 @@ use super::{
     sample,
 };
 use crate::{
+    backup::{self, Registrars},
     genesis, import,
     operator::{self, Role},
     owners::{Owners, Strangers},
@@ -38,8 +39,12 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
 
     let origin = options.origin.clone().map_or_else(|| import::parse_name(DEFAULT_ORIGIN), Ok)?;
     let numbered = (1..=options.registrars.unwrap_or(DEFAULT_REGISTRARS)).map(|k| format!("r{k}"));
-    let owners = options.owners.as_deref();
-    let owners = Owners::load(owners, &origin, numbered.collect(), Strangers::Admit)?;
+    let restored = Registrars::load(options.restore_registrars.as_deref(), &origin)?;
+    let names = match &restored.registrars[..] {
+        [] => numbered.collect(),
+        restored => restored.iter().map(|it| it.name.clone()).collect(),
+    };
+    let owners = Owners::load(options.owners.as_deref(), &origin, names, Strangers::Admit)?;
     let zone = match &options.zone {
         Some(path) => {
             let zone = import::from_file(path, &origin, &owners, import::Flaws::Refuse)?;
@@ -65,7 +70,9 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
     let operators =
         ["o1", "o2", "o3"].map(|name| operator::create(name, Role::Operator, &dir.operators_dir()));
     let operators = operators.into_iter().collect::<Result<_>>()?;
+    let registrars = restored.with_keys(registrars)?;
     let genesis = genesis::assemble(&origin, cards, registrars, operators, &options.timing)?;
+    backup::note_rights(&genesis);
     let genesis = Genesis { zone_digest: zone.trie.root(), ..genesis };
     files::write_json(&dir.genesis_file(), &genesis)?;
 

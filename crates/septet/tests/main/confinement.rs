@@ -188,12 +188,33 @@ fn a_replica_makes_no_call_that_outlasts_it_or_feigns_an_operator() {
         ("have a close wait", SYS_setsockopt, &[-1, SOL_SOCKET, SO_LINGER]),
         ("do so by the kernel's TLS", SYS_setsockopt, &[-1, IPPROTO_TCP, TCP_ULP]),
         ("talk to the kernel", SYS_socket, &[AF_NETLINK, SOCK_DGRAM]),
+        ("lose its time slice", SYS_sched_yield, &[]),
     ];
     as_replica(&Machine::new(), |_| {
         let open = forbidden.iter().filter(|(_, call, arguments)| reaches_kernel(*call, arguments));
         assert_eq!(open.map(|attack| attack.0).collect::<Vec<_>>(), [""; 0], "a replica can");
         assert!(reaches_kernel(SYS_setpriority, &[PRIO_PROCESS as i32, 0, 19]));
         assert!(reaches_kernel(SYS_tgkill, &[own, OTHER, SIGABRT]));
+    });
+}
+
+/// Threads that spin in real time would leave its warden a twentieth of the cores at most. The limit on
+/// real-time priority does not bind root.
+#[test]
+#[allow(unsafe_code)]
+fn a_replica_cannot_put_its_threads_ahead_of_its_wardens_even_as_root() {
+    as_replica(&Machine::new(), |_| {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_FIFO as u32,
+            sched_priority: 1,
+            // SAFETY: all its fields are numbers.
+            ..unsafe { std::mem::zeroed() }
+        };
+        // SAFETY: the kernel only reads `attributes`. This thread ends at once.
+        let asked = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+        assert_eq!(Errno::result(asked), Err(Errno::EPERM), "it runs in real time");
+        assert!(rustix::process::setpriority_process(None, -20).is_err());
     });
 }
 

@@ -142,6 +142,25 @@ fn known_bug_374_nor_is_a_trial() {
 }
 
 #[test]
+fn a_check_fails_while_another_program_has_a_port_of_a_site_that_is_down() {
+    let ports = Ports::claim();
+    let sites: Vec<_> = (1..=4).map(|id| init(id, ports.base)).collect();
+    found(&sites, &Machine::new());
+    let joined = sites[0].run(&format!("{JOIN} --owners owners.txt"), "");
+    assert!(joined.stderr.contains("this zone's own name servers: 2, such as"), "{joined:?}");
+    let (check, at) =
+        ("site check --dir site", |offset| format!("{}:{}", host(1), ports.base + offset));
+    for address in [1, 2, 6].map(at) {
+        let _taken = std::net::TcpListener::bind(&address).unwrap();
+        sites[0].fail(check, &format!("another program listens on {address}"));
+    }
+    let taken = std::net::UdpSocket::bind(at(1)).unwrap();
+    sites[0].fail(check, "another program listens");
+    drop(taken);
+    sites[0].succeed(check);
+}
+
+#[test]
 fn four_machines_that_share_only_public_files_save_an_update() {
     let (ports, acme) = (Ports::claim(), Machine::new());
     let sites: Vec<_> = (1..=4).map(|id| init(id, ports.base)).collect();

@@ -35,6 +35,8 @@ fn the_package_has_the_units_alerts_manuals_completions_and_licences() {
         ("usr/share/bash-completion/completions/septet", "--bundle"),
         ("usr/share/man/man1/septet-lab-demo.1", "Unbound"),
         ("usr/share/doc/septet/journal/README.md", "decision"),
+        ("usr/share/doc/septet/crates/check/promise-list.md", "saved"),
+        ("usr/share/doc/septet/README.md", "(`LICENSE-MIT` in the source)"),
         ("usr/share/doc/septet/copyright", "curve25519-dalek"),
     ] {
         assert!(machine.read(path).contains(text), "{path}");
@@ -85,7 +87,9 @@ fn analysis(unit: &str, log_level: &str) -> String {
 
 #[test]
 fn systemd_accepts_the_units() {
-    for unit in ["septet.service", "septet-guard.service", "septet-mirror.service"] {
+    for unit in
+        ["septet.service", "septet-follow.service", "septet-guard.service", "septet-mirror.service"]
+    {
         let complaints = analysis(unit, "info");
         assert!(!complaints.contains(unit), "{complaints}");
     }

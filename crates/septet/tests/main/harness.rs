@@ -107,7 +107,11 @@ impl Machine {
     /// As [`Self::spawn`], by way of `wrappers`: programs that each execute the next.
     pub fn spawn_under(&self, wrappers: &str, line: &str) -> Running {
         let words = wrappers.split_whitespace().chain([env!("CARGO_BIN_EXE_septet")]);
-        let mut words = words.chain(line.split_whitespace());
+        self.spawn_program(words.chain(line.split_whitespace()))
+    }
+
+    /// As [`Self::spawn`], for any program: the first of `words`.
+    pub fn spawn_program<'a>(&self, mut words: impl Iterator<Item = &'a str>) -> Running {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let append = |file: &NamedTempFile| File::options().append(true).open(file).unwrap();
         let child = septet_warden::tether::command(Path::new(words.next().unwrap()))

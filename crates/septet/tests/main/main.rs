@@ -18,6 +18,7 @@ mod monitoring;
 mod old_release;
 mod panic;
 mod restore;
+mod rights;
 mod rollback;
 mod secrets;
 mod settings;

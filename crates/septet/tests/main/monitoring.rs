@@ -50,6 +50,7 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     assert_eq!(total(r#"septet_replies_total{transport="tcp",code="NXDOMAIN"}"#), 1.0);
     assert_eq!(total("septet_update_stage_seconds_count"), 9.0);
     assert!(total("septet_delegations ") > 0.0);
+    assert_eq!([total("septet_site_chair{"), total("septet_site_deputy{")], [1.0, 1.0]);
     let (stages, whole) =
         (total("septet_update_stage_seconds_sum"), total("septet_update_seconds_sum"));
     assert!(whole > 0.0 && (stages - whole).abs() < 1e-6, "{metrics}");
@@ -57,8 +58,10 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     // A rule about a metric that does not exist would never fire.
     let rules = fs::read_to_string(repository().join("deploy/alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_lowercase() && c != '_');
-    let is_a_replicas =
-        |word: &&str| word.starts_with("septet_") && !word.starts_with("septet_guard_");
+    let is_a_replicas = |word: &&str| {
+        word.starts_with("septet_")
+            && !["septet_guard_", "septet_follow_"].iter().any(|it| word.starts_with(it))
+    };
     for name in words.filter(is_a_replicas) {
         assert!(metrics.contains(&format!("\n{name}")), "{name}");
     }
@@ -66,6 +69,7 @@ fn metrics_status_and_logs_follow_an_update_and_a_recovery() {
     // With no quorum, the recovery lasts until it has been seen.
     let status = || machine.run("status --cluster c/cluster.json", "");
     wait_for("an OK", || (status().code == Some(0)).then_some(()));
+    assert!(status().stdout.contains(" is the chair, and site "));
     machine.succeed("site stop 3 --dir c");
     machine.succeed("site stop 4 --dir c");
     let mut recovery = machine.spawn("site recover 1 --dir c");

@@ -211,6 +211,22 @@ fn it_takes_three_sites_to_say_anything_of_others_or_of_the_zone() {
 }
 
 #[test]
+fn the_chair_is_the_latest_that_three_sites_name() {
+    let with_newer = |sites: usize| {
+        summary(|reports| {
+            for (index, report) in reports.iter_mut().flatten().enumerate() {
+                (report.height, report.chair, report.deputy) =
+                    if index < sites { (60, Some(5), Some(4)) } else { (50, Some(7), Some(6)) };
+            }
+        })
+    };
+    assert!(with_newer(2).to_string().contains("site 7 is the chair, and site 6 its deputy\n"));
+    let json = serde_json::to_value(with_newer(3)).unwrap();
+    assert!(json["chair"] == 5 && json["deputy"] == 4, "{json}");
+    assert!(!summary(|_| {}).to_string().contains("chair"), "an old level has none");
+}
+
+#[test]
 fn false_data_from_three_sites_addresses_is_a_warning_and_makes_none_a_liar_or_a_fault() {
     let suspect = |report: &mut Status| report.suspicions = [(1, 9), (2, 9), (3, 9)].into();
     let (two, all) = (with(2, suspect), with(7, suspect));

@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use domain::base::iana::{OptRcode, OptionCode, Rtype};
+use domain::base::iana::{Class, OptRcode, OptionCode, Rtype};
 use domain::base::{Header, HeaderSection};
 use septet_zone::answer::{Kind, Query, Transport};
 use septet_zone::trie::Key;
@@ -199,6 +199,9 @@ impl Front {
                 Response::Reply(out.fail(OptRcode::NOERROR, None))
             }
             Some(_) => Response::Reply(out.fail(OptRcode::BADCOOKIE, None)),
+            None if asks_for_identity(query) && !self.nsid.is_empty() => {
+                Response::Reply(out.chaos(&self.nsid))
+            }
             None => decide(&mut out),
         };
         let Response::Reply(length) = response else { return response };
@@ -224,6 +227,15 @@ impl Front {
 fn is_for_primary(query: &Query) -> bool {
     let is_transfer = matches!(query.qtype(), Rtype::AXFR | Rtype::IXFR);
     query.has_tsig() || (is_transfer && query.kind() == Kind::Question)
+}
+
+/// RFC 4892 §2.3. One with a TSIG is left to the code that can sign its reply.
+#[inline]
+fn asks_for_identity(query: &Query) -> bool {
+    query.qclass() == Class::CH
+        && matches!(query.name(), b"\x02id\x06server\0" | b"\x08hostname\x04bind\0")
+        && (query.kind(), query.qtype()) == (Kind::Question, Rtype::TXT)
+        && !query.has_tsig()
 }
 
 /// Encoded EDNS options.

@@ -1,15 +1,23 @@
 //! The way of an update from a socket to [`Updates`], and of its verdict back.
 //!
+//! An update waits in a lobby until the [`Clerk`] has time for it. That decides whose signature is checked
+//! next, and which update must wait for another. The usual update of a registrar needs neither decision,
+//! and [joins a batch at once](Intake::pass).
+//!
 //! Rule: no memory for waiting updates is shared out here, where nobody knows whose they are. Once
 //! an update is submitted only a stub of its message is kept, and [`Updates`] bounds how many wait.
 
 mod held;
+mod submitted;
 #[cfg(test)]
 mod tests;
 
+use std::future::poll_fn;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,50 +25,35 @@ use domain::base::iana::Rcode;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use septet_zone::answer::Query;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use self::held::HeldBack;
 pub use self::held::{Loan, Loans};
-use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush};
+use self::submitted::{Open, Submitted, Waiting};
+use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush, yield_within_turn};
 use crate::lobby::Lobby;
-use crate::rush::{Rush, ThrottleState};
+use crate::mailbox::Reply;
+use crate::respond::VERDICT_BYTES;
+use crate::rush::Rush;
 use crate::sequencer::{Place, Sequencer};
 use crate::settings::Networks;
-use crate::verdict::{BEHIND_UNKNOWN, BUSY, BUSY_ERROR, Prospect, Updates, Verdict};
+use crate::updates::{Prospect, Updates};
+use crate::verdict::{BEHIND_UNKNOWN, BUSY, BUSY_ERROR, Verdict};
 use crate::{Slot, respond};
 
 /// What an unchecked update is taken to cost besides its own bytes.
 const OVERHEAD_BYTES: usize = 1024;
 /// A connection is not read while its unchecked updates cost this much.
 const MAX_UNCHECKED_BYTES: usize = 48 << 10;
-/// More of one connection get SERVFAIL. Pausing instead would make queries wait behind them.
-const MAX_WAITING_UPDATES: usize = 16_384;
 /// After a wrong signature, so that a few connections cannot waste a core.
 const REST_AFTER_FORGERY: Duration = Duration::from_millis(50);
-/// After a new update, a sender stays proven for so many copies of decided ones. A sender comes back
-/// while other sites are slower than this one, and for what another has taken and this one had no room for.
-const COPIES_WHILE_PROVEN: u8 = 64;
+/// A block brings many verdicts at once. So many replies are made at a time.
+const REPLIES_AT_ONCE: usize = 256;
 
 /// The reply to an update for which there is no room.
 pub fn busy_reply(message: &[u8]) -> Vec<u8> {
-    respond::to_update(message, &Verdict::unknown(BUSY_ERROR, BUSY))
-}
-
-/// An update, and the address `To` which its reply goes.
-struct Waiting<To> {
-    message: Bytes,
-    from: IpAddr,
-    to: To,
-}
-
-impl<To> Waiting<To> {
-    /// Keeps of the message only what its reply needs.
-    fn into_stub(self) -> Self {
-        let query = Query::parse(&self.message).expect("it was parsed when it came");
-        Self { message: query.stub().into(), ..self }
-    }
+    respond::to_update(message, &Verdict::unknown(BUSY_ERROR, BUSY), &mut [0; VERDICT_BYTES]).into()
 }
 
 /// The near end of a queue of updates. It never blocks, and any thread may use it.
@@ -68,98 +61,142 @@ impl<To> Waiting<To> {
 pub struct Intake<To> {
     /// Rung once for each update in the lobby, which bounds it.
     bell: mpsc::UnboundedSender<()>,
-    unchecked: Arc<Unchecked<To>>,
-    sequencer: Sequencer,
+    queue: Arc<Queue<To>>,
 }
 
-/// What is in a queue.
-struct Unchecked<To> {
+/// What both ends share.
+struct Queue<To> {
+    updates: Arc<dyn Updates>,
     lobby: Mutex<Lobby<Waiting<To>>>,
     /// The lobby's, to be read without its lock.
     bytes: AtomicUsize,
     shrunk: Notify,
+    /// Never locked during a call of `updates` that may check a signature.
+    submitted: Mutex<Submitted<To>>,
+    /// Unused if it serves many senders.
+    sequencer: Sequencer,
 }
 
-impl<To> Unchecked<To> {
-    fn with<R>(&self, change: impl FnOnce(&mut Lobby<Waiting<To>>) -> R) -> R {
+/// The far end. It submits one update at a time, so a flood costs one core at most.
+pub struct Clerk<To> {
+    bell: mpsc::UnboundedReceiver<()>,
+    queue: Arc<Queue<To>>,
+    loans: Option<Loans>,
+}
+
+impl<To> Queue<To> {
+    fn with_lobby<R>(&self, change: impl FnOnce(&mut Lobby<Waiting<To>>) -> R) -> R {
         let mut lobby = self.lobby.lock().unwrap_or_else(PoisonError::into_inner);
         let result = change(&mut lobby);
         self.bytes.store(lobby.bytes(), Relaxed);
         result
     }
 
+    fn submitted(&self) -> MutexGuard<'_, Submitted<To>> {
+        self.submitted.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Takes the update for which the bell has rung.
     fn call(&self) -> Waiting<To> {
-        let (bytes_before, waiting) = self.with(|lobby| (lobby.bytes(), lobby.call()));
+        let (bytes_before, waiting) = self.with_lobby(|lobby| (lobby.bytes(), lobby.call()));
         if bytes_before >= MAX_UNCHECKED_BYTES {
             self.shrunk.notify_one();
         }
         waiting.expect("it has rung")
     }
-}
 
-/// The far end. It submits one update at a time, so a flood costs one core at most.
-pub struct Clerk<To> {
-    bell: mpsc::UnboundedReceiver<()>,
-    updates: Arc<dyn Updates>,
-    unchecked: Arc<Unchecked<To>>,
-    /// These are None if it serves many senders, whom it cannot make wait for one.
-    standing: Option<ThrottleState>,
-    slot: Option<Arc<Slot>>,
-    loans: Option<Loans>,
-    /// Unused in that case.
-    sequencer: Sequencer,
-    /// Its one sender is *proven* if it has lately sent a genuine update that nobody had
-    /// brought before. This is then the number of copies that it may yet send.
-    proven: Option<u8>,
-}
-
-/// What is known of an update as soon as it has been submitted.
-#[derive(PartialEq)]
-enum Submission {
-    /// It is taken for genuine and new.
-    Taken,
-    /// It has an answer already, or another sender.
-    Known,
-    Forged,
+    fn poll_replies(&self, context: &Context, mut deliver: impl FnMut(To, &[u8])) -> Poll<()> {
+        let (mut buffer, mut polled) = ([0; VERDICT_BYTES], Poll::Pending);
+        for _ in 0..REPLIES_AT_ONCE {
+            let mut submitted = self.submitted();
+            let Poll::Ready((Open { stub, from, to, .. }, reply)) = submitted.poll_next(context)
+            else {
+                break;
+            };
+            let (has_one_sender, held) =
+                (submitted.standing.is_some(), submitted.last_held.clone());
+            drop(submitted);
+            // Most updates take far less of a quota than they might have, so more of those held back may fit.
+            if let Some(Prospect::Open(stakes)) = held.map(|it| self.updates.prospect(&it)) {
+                self.sequencer.learn_room(&stakes);
+            }
+            // One sender has nobody to take turns with, and its later updates would pass those that wait.
+            if reply.was_first && reply.verdict.rcode == Rcode::NOERROR && !has_one_sender {
+                self.with_lobby(|lobby| lobby.befriend(from));
+            }
+            deliver(to, respond::to_update(&stub, &reply.verdict, &mut buffer));
+            polled = Poll::Ready(());
+        }
+        polled
+    }
 }
 
 impl<To> Intake<To> {
     /// Updates from the `listed` networks are checked ahead of strangers'.
     pub fn new(updates: Arc<dyn Updates>, listed: Networks) -> (Intake<To>, Clerk<To>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let unchecked = Arc::new(Unchecked {
+        let (sender, bell) = mpsc::unbounded_channel();
+        let queue = Arc::new(Queue {
+            updates,
             lobby: Mutex::new(Lobby::new(listed)),
             bytes: AtomicUsize::new(0),
             shrunk: Notify::new(),
+            submitted: Mutex::new(Submitted::new()),
+            sequencer: Sequencer::of_connection(),
         });
-        let (sequencer, bell) = (Sequencer::of_connection(), receiver);
-        let intake =
-            Intake { bell: sender, unchecked: unchecked.clone(), sequencer: sequencer.clone() };
-        let (standing, slot, loans, proven) = Default::default();
-        (intake, Clerk { bell, updates, unchecked, standing, slot, loans, sequencer, proven })
+        (Intake { bell: sender, queue: queue.clone() }, Clerk { bell, queue, loans: None })
     }
 
     /// See [`Sequencer::spent_at`]. It changes only shortly before a reply is delivered.
     pub fn spent_at(&self) -> Option<Instant> {
-        self.sequencer.spent_at()
+        self.queue.sequencer.spent_at()
     }
 
     /// Whether a sender that can be made to wait should be.
     pub fn is_backed_up(&self) -> bool {
-        self.unchecked.bytes.load(Relaxed) >= MAX_UNCHECKED_BYTES
+        self.queue.bytes.load(Relaxed) >= MAX_UNCHECKED_BYTES
     }
 
     /// Resolves if an update has left the queue while that was backed up, since it last resolved.
     pub async fn moved(&self) {
-        self.unchecked.shrunk.notified().await;
+        self.queue.shrunk.notified().await;
     }
 
     /// False if there is no room for it among the unchecked updates.
     pub fn offer(&self, message: &[u8], from: IpAddr, to: To) -> bool {
         let waiting = Waiting { message: Bytes::copy_from_slice(message), from, to };
-        self.unchecked.with(|lobby| lobby.enter(from, message.len() + OVERHEAD_BYTES, waiting))
-            && self.bell.send(()).is_ok()
+        let has_room = self
+            .queue
+            .with_lobby(|lobby| lobby.enter(from, message.len() + OVERHEAD_BYTES, waiting));
+        if has_room {
+            self.queue.submitted().queued += 1;
+        }
+        has_room && self.bell.send(()).is_ok()
+    }
+
+    /// Submits an update for a batch, if the clerk would do just that with it, and at once.
+    pub fn pass(&self, message: &[u8], from: IpAddr, to: To) -> bool {
+        let mut submitted = self.queue.submitted();
+        let is_next = submitted.queued == 0 && !submitted.is_in_rush() && !submitted.is_full();
+        let may_pass = is_next && submitted.sends_to_all && submitted.may_join_batch();
+        let Some(batches) = self.queue.updates.batches().filter(|_| may_pass) else { return false };
+        let message = Bytes::copy_from_slice(message);
+        if self.queue.updates.prospect(&message) != Prospect::SentToAll {
+            return false;
+        }
+        let (message, reply) = submitted.insert(Waiting { message, from, to }, None, true);
+        drop(submitted);
+        batches.submit(message, reply);
+        true
+    }
+
+    /// Ready if it has passed some replies to `deliver`. For a queue whose clerk only [submits](Clerk::submit_all).
+    pub fn poll_replies(&self, context: &Context, deliver: impl FnMut(To, &[u8])) -> Poll<()> {
+        self.queue.poll_replies(context, deliver)
+    }
+
+    /// No verdict is waited for any more.
+    pub fn close(&self) {
+        self.queue.submitted().close(Verdict::stopping);
     }
 }
 
@@ -167,48 +204,63 @@ impl<To: Send + 'static> Clerk<To> {
     /// For a clerk of one sender, which rests after a forgery and gives way in a rush. It tells `slot` of
     /// the sender's genuine updates.
     pub fn of_connection(self, rush: &Rush, slot: Arc<Slot>, loans: Loans) -> Self {
-        Self { slot: Some(slot), loans: Some(loans), ..self.in_rush(rush) }
+        self.queue.submitted().slot = Some(slot);
+        Self { loans: Some(loans), ..self.in_rush(rush) }
     }
 
     /// The part of that which needs no listener.
     pub(crate) fn in_rush(self, rush: &Rush) -> Self {
-        Self { standing: Some(rush.standing()), ..self }
+        self.queue.submitted().standing = Some(rush.standing());
+        self
     }
 
-    /// Passes each reply to `deliver` as soon as its verdict is in.
-    pub async fn run(mut self, mut deliver: impl FnMut(To, Vec<u8>)) {
-        let (mut verdicts, mut rest) = (FuturesUnordered::new(), None);
-        let (mut held, mut last_held) = (HeldBack::new(), Bytes::new());
+    /// Also passes each reply to `deliver` as soon as its verdict is in.
+    pub async fn run(self, mut deliver: impl FnMut(To, Vec<u8>)) {
+        let (queue, mut submitting) = (self.queue.clone(), pin!(self.submit_all().fuse()));
+        let mut has_ended = false;
+        poll_fn(|context| {
+            has_ended |= submitting.as_mut().poll(context).is_ready();
+            while queue.poll_replies(context, |to, reply| deliver(to, reply.into())).is_ready() {}
+            if has_ended && queue.submitted().unanswered() == 0 {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        })
+        .await
+    }
+
+    /// Ends some time after the near end has gone.
+    pub async fn submit_all(mut self) {
+        let (mut checked_alone, mut held, mut rest) =
+            (FuturesUnordered::new(), HeldBack::new(), None);
         loop {
             let is_resting = Option::is_some(&rest);
             let (may_release, may_take) =
                 (!is_resting && !held.is_empty(), !is_resting && held.has_room());
             let (waiting, place, may_go) = tokio::select! {
                 biased;
-                Some((waiting, (verdict, was_first), is_taken, place)) = verdicts.next() => {
-                    let Waiting::<To> { message, from, to } = waiting;
-                    let Verdict { rcode, .. } = verdict;
-                    Option::into_iter(place).for_each(|it: Place| it.leave(rcode != Rcode::SERVFAIL));
-                    if !held.is_empty() {
-                        self.learn_room(&last_held);
-                    }
-                    self.slot.iter().filter(|_| is_taken).for_each(|it| it.update_decided());
-                    self.note(from, &verdict, was_first);
-                    deliver(to, respond::to_update(&message, &verdict));
+                Some(()) = checked_alone.next() => {
+                    // It leaves its place before a later update takes one.
+                    yield_within_turn().await;
                     continue;
                 }
                 Some(()) = OptionFuture::from(rest.as_mut()) => {
                     rest = None;
                     continue;
                 }
-                Some((waiting, place, may_go)) = held.next(), if may_release => (waiting, Some(place), may_go),
+                Some((waiting, place, may_go)) = held.next(), if may_release => {
+                    self.queue.submitted().last_held.take_if(|_| held.is_empty());
+                    (waiting, Some(place), may_go)
+                }
                 Some(()) = self.bell.recv(), if may_take => {
-                    let waiting = self.unchecked.call();
+                    let waiting = self.queue.call();
                     let place = self.place_of(&waiting.message);
                     match (place.as_ref().and_then(Place::turn_now), place) {
                         (None, Some(place)) => {
-                            last_held = waiting.message.clone();
-                            held.push(waiting, last_held.len() + OVERHEAD_BYTES, place, self.lender());
+                            let bytes = waiting.message.len() + OVERHEAD_BYTES;
+                            self.queue.submitted().last_held = Some(waiting.message.clone());
+                            held.push(waiting, bytes, place, self.lender());
                             end_turn_if_long().await;
                             continue;
                         }
@@ -217,96 +269,88 @@ impl<To: Send + 'static> Clerk<To> {
                 }
                 else => return,
             };
-            let is_full = self.standing.is_some() && verdicts.len() >= MAX_WAITING_UPDATES;
+            let is_full = self.queue.submitted().is_full();
             if is_full || !may_go {
                 drop(place);
                 let (code, why) = if is_full { (BUSY_ERROR, BUSY) } else { (0, BEHIND_UNKNOWN) };
-                deliver(
-                    waiting.to,
-                    respond::to_update(&waiting.message, &Verdict::unknown(code, why)),
-                );
+                self.answer(waiting, None, Verdict::unknown(code, why));
                 end_turn_if_long().await;
                 continue;
             }
-            let (verdict, submission) = self.submit(&waiting.message);
-            let is_taken = submission == Submission::Taken;
-            if let Some(slot) = self.slot.as_ref().filter(|_| is_taken) {
-                slot.update_taken();
-                self.proven.get_or_insert(COPIES_WHILE_PROVEN);
-            }
-            let waiting = waiting.into_stub();
-            verdicts.push(verdict.map(move |verdict| (waiting, verdict, is_taken, place)));
-            rest = self.give_way(submission == Submission::Forged).await;
+            let (verdict, was_forged) = self.submit(waiting, place);
+            checked_alone.extend(verdict);
+            rest = self.give_way(was_forged).await;
         }
     }
 
     fn place_of(&self, message: &Bytes) -> Option<Place> {
-        self.standing.as_ref()?;
-        match self.updates.prospect(message) {
-            Prospect::Open(stakes) => Some(self.sequencer.enter_at_site(message, stakes)),
+        self.queue.submitted().standing.as_ref()?;
+        let prospect = self.queue.updates.prospect(message);
+        self.queue.submitted().sends_to_all = prospect == Prospect::SentToAll;
+        match prospect {
+            Prospect::Open(stakes) => Some(self.queue.sequencer.enter_at_site(message, stakes)),
             Prospect::SentToAll => None,
             Prospect::Decided => {
-                self.sequencer.release(message);
+                self.queue.sequencer.release(message);
                 None
             }
         }
     }
 
-    /// Most updates take far less of a quota than they might have, so more of those held back may fit.
-    fn learn_room(&self, held: &Bytes) {
-        if let Prospect::Open(stakes) = self.updates.prospect(held) {
-            self.sequencer.learn_room(&stakes);
-        }
-    }
-
     /// Nothing is lent to strangers.
     fn lender(&self) -> Option<&Loans> {
-        self.slot.as_ref().filter(|slot| slot.has_undecided_update()).and(self.loans.as_ref())
+        let slot = &self.queue.submitted().slot;
+        slot.as_ref().filter(|slot| slot.has_undecided_update()).and(self.loans.as_ref())
     }
 
-    /// A proven sender is believed until a verdict shows otherwise, which takes one batch at most.
-    fn submit(&self, message: &Bytes) -> (BoxFuture<'static, (Verdict, bool)>, Submission) {
-        let in_batch = self.proven.and_then(|_| self.updates.submit_for_batch(message.clone()));
-        if let Some(verdict) = in_batch {
-            return (verdict, Submission::Taken);
+    fn answer(&self, waiting: Waiting<To>, place: Option<Place>, verdict: Verdict) {
+        let mut submitted = self.queue.submitted();
+        submitted.queued -= 1;
+        submitted.insert(waiting, place, false).1.send(verdict.into());
+    }
+
+    /// Gives the future that brings its verdict, if it needs one, and whether it is forged.
+    fn submit(
+        &self,
+        waiting: Waiting<To>,
+        place: Option<Place>,
+    ) -> (Option<impl Future<Output = ()> + use<To>>, bool) {
+        let (updates, mut submitted) = (&self.queue.updates, self.queue.submitted());
+        if let Some(batches) = updates.batches().filter(|_| submitted.may_join_batch()) {
+            let (message, reply) = submitted.insert(waiting, place, true);
+            drop(submitted);
+            batches.submit(message, reply);
+            // Not before, or the next update could pass it.
+            self.queue.submitted().queued -= 1;
+            return (None, false);
         }
-        let is_copy = self.updates.is_copy(message);
-        let mut verdict = self.updates.submit(message.clone());
+        drop(submitted);
+        let was_first = !updates.is_copy(&waiting.message);
+        let mut verdict = updates.submit(waiting.message.clone());
         if let Some(verdict) = verdict.as_mut().now_or_never() {
-            let what = if verdict.is_of_forgery() { Submission::Forged } else { Submission::Known };
-            return (std::future::ready((verdict, false)).boxed(), what);
+            let is_forged = verdict.is_of_forgery();
+            self.answer(waiting, place, verdict);
+            return (None, is_forged);
         }
-        let what = if is_copy { Submission::Known } else { Submission::Taken };
-        (verdict.map(move |verdict| (verdict, !is_copy)).boxed(), what)
-    }
-
-    fn note(&mut self, from: IpAddr, verdict: &Verdict, was_first: bool) {
-        self.proven = match self.proven {
-            _ if was_first && self.slot.is_some() => Some(COPIES_WHILE_PROVEN),
-            // Being turned away says nothing against a sender, and must stay cheap.
-            proven if verdict.lacks_room() => proven,
-            Some(copies) if !verdict.is_of_forgery() => copies.checked_sub(1),
-            _ => None,
-        };
-        if !was_first {
-            return;
-        }
-        // One sender has nobody to take turns with, and its later updates would pass those that wait.
-        if verdict.rcode == Rcode::NOERROR && self.standing.is_none() {
-            self.unchecked.with(|lobby| lobby.befriend(from));
-        }
-        self.standing.iter_mut().for_each(|standing| standing.note(verdict.rcode));
+        let mut submitted = self.queue.submitted();
+        submitted.queued -= 1;
+        let (_, reply) = submitted.insert(waiting, place, was_first);
+        (Some(verdict.map(move |verdict| reply.send(Reply { verdict, was_first }))), false)
     }
 
     /// After a signature check, since queries share this thread. Gives the rest that is due besides.
     async fn give_way(&self, was_forged: bool) -> Option<BoxFuture<'static, ()>> {
-        if self.standing.as_ref().is_some_and(ThrottleState::is_in_rush) {
+        let (is_in_rush, is_proven, has_one_sender) = {
+            let submitted = self.queue.submitted();
+            (submitted.is_in_rush(), submitted.proven.is_some(), submitted.standing.is_some())
+        };
+        if is_in_rush {
             end_turn_in_rush().await
-        } else if self.proven.is_some() {
+        } else if is_proven {
             end_turn_if_long().await
         } else {
             end_turn().await
         }
-        (was_forged && self.standing.is_some()).then(|| sleep(REST_AFTER_FORGERY).boxed())
+        (was_forged && has_one_sender).then(|| sleep(REST_AFTER_FORGERY).boxed())
     }
 }

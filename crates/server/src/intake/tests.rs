@@ -1,8 +1,9 @@
 use tokio::sync::oneshot;
 
+use super::submitted::COPIES_WHILE_PROVEN;
 use super::*;
-use crate::KEY_MAY_COME;
 use crate::sequencer::{Stakes, tests::deleting};
+use crate::{Batches, KEY_MAY_COME, ReplyTo};
 
 impl Updates for Verdict {
     fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
@@ -23,8 +24,8 @@ impl Updates for Saver {
 #[tokio::test]
 async fn a_connections_updates_keep_their_order_when_its_first_is_saved() {
     let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
-    let (intake, mut clerk) = Intake::new(Arc::new(Saver), Networks::default());
-    clerk.standing = Some(Rush::default().standing());
+    let (intake, clerk) = Intake::new(Arc::new(Saver), Networks::default());
+    let clerk = clerk.in_rush(&Rush::default());
     let offer = |intake: &Intake<u8>, numbers: std::ops::Range<u8>| {
         numbers.for_each(|number| assert!(intake.offer(update, [0; 4].into(), number)));
     };
@@ -116,9 +117,15 @@ impl Updates for Copies {
         Verdict { rcode: self.0, reason: None, option: None }.submit(message)
     }
 
-    fn submit_for_batch(&self, message: Bytes) -> Option<BoxFuture<'static, (Verdict, bool)>> {
+    fn batches(&self) -> Option<&dyn Batches> {
+        Some(self)
+    }
+}
+
+impl Batches for Copies {
+    fn submit(&self, _: Bytes, reply: ReplyTo) {
         self.1.fetch_add(1, Relaxed);
-        Some(self.submit(message).map(|verdict| (verdict, false)).boxed())
+        reply.send(Verdict { rcode: self.0, reason: None, option: None }.into());
     }
 }
 
@@ -128,9 +135,13 @@ async fn copies_of_saved_updates_prove_no_sender_and_keep_one_proven_only_for_a_
         let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
         let site = Arc::new(Copies(rcode, AtomicUsize::new(0)));
         let (intake, clerk) = Intake::new(site.clone(), Networks::default());
-        (0..200).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ())));
-        drop(intake);
-        Clerk { proven, ..clerk }.run(|(), _| ()).await;
+        clerk.queue.submitted().proven = proven;
+        let (sender, mut replies) = mpsc::unbounded_channel();
+        tokio::spawn(clerk.run(move |(), _| sender.send(()).unwrap()));
+        for _ in 0..200 {
+            assert!(intake.offer(update, [0; 4].into(), ()));
+            replies.recv().await;
+        }
         site.1.load(Relaxed)
     };
     assert_eq!(batched(None, Rcode::NOERROR).await, 0);
@@ -145,8 +156,8 @@ async fn a_connection_rests_after_a_forgery_of_any_date() {
     let dated_ahead = Some((0, KEY_MAY_COME.to_owned()));
     for (rcode, reason) in [(Rcode::NOTAUTH, None), (Rcode::SERVFAIL, dated_ahead)] {
         let verdict = Arc::new(Verdict { rcode, reason, option: None });
-        let (intake, mut clerk) = Intake::new(verdict, Networks::default());
-        clerk.standing = Some(Rush::default().standing());
+        let (intake, clerk) = Intake::new(verdict, Networks::default());
+        let clerk = clerk.in_rush(&Rush::default());
         (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ())));
         drop(intake);
         let (started, mut replies) = (Instant::now(), 0);

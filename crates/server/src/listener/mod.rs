@@ -26,9 +26,11 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::slots::Slots;
-pub(crate) use self::turns::{Turns, end_turn, end_turn_if_long, end_turn_in_rush};
+pub(crate) use self::turns::{
+    Turns, end_turn, end_turn_if_long, end_turn_in_rush, yield_within_turn,
+};
 use crate::Entrance;
-use crate::hatch::is_shortage;
+use crate::hatch::{Caller, is_shortage};
 
 /// The wait after the system has run out of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -82,12 +84,17 @@ impl Listener {
 
     /// The next connection, for [`Listener::spawn`]. Nothing is lost if this is cancelled.
     pub async fn accept(&mut self) -> (TcpStream, SocketAddr) {
+        let (caller, from) = self.accept_caller().await;
+        (caller.stream, from)
+    }
+
+    pub(crate) async fn accept_caller(&mut self) -> (Caller<TcpStream>, SocketAddr) {
         loop {
             // The entrances take turns, so that a flood on one does not starve the others.
             let first = 1.min(self.entrances.len());
             self.entrances.rotate_left(first);
             let accept = poll_fn(|context| {
-                let mut polls = self.entrances.iter().map(|it| it.poll_accept(context));
+                let mut polls = self.entrances.iter().map(|it| it.poll_caller(context));
                 polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
             });
             tokio::select! {
@@ -95,8 +102,8 @@ impl Listener {
                 Some(ended) = self.tasks.join_next_with_id() => {
                     self.slots.remove(ended.map_or_else(|error| error.id(), |(id, ())| id));
                 }
-                accepted = accept => match accepted.and_then(|it| Ok((it.peer_addr()?, it))) {
-                    Ok((from, stream)) => return (stream, from),
+                accepted = accept => match accepted.and_then(|it| Ok((it.stream.peer_addr()?, it))) {
+                    Ok((from, caller)) => return (caller, from),
                     Err(error) if is_shortage(&error) => {
                         tracing::warn!(%error, "cannot accept over TCP; raise the limit on open files");
                         self.slots.close_one();
@@ -127,7 +134,7 @@ impl Listener {
     }
 
     /// Stops accepting. Returns the connections that no other server can take any more.
-    pub(crate) fn close_entrances(&mut self) -> Vec<TcpStream> {
+    pub(crate) fn close_entrances(&mut self) -> Vec<Caller<TcpStream>> {
         let entrances = std::mem::take(&mut self.entrances);
         entrances.iter().flat_map(|entrance| std::iter::from_fn(|| entrance.straggler())).collect()
     }

@@ -46,12 +46,17 @@ thread_local! {
 
 /// Lets the other tasks run. Tokio's `yield_now` would wait for dozens of their turns.
 pub async fn end_turn() {
+    GIVES_WAY.set(true);
+    yield_within_turn().await
+}
+
+/// Lets the other parts of this task run.
+pub async fn yield_within_turn() {
     let mut has_ended = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_ended, true) {
             return Poll::Ready(());
         }
-        GIVES_WAY.set(true);
         context.waker().wake_by_ref();
         Poll::Pending
     })

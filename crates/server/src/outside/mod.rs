@@ -10,8 +10,8 @@
 
 mod host;
 mod machine;
-mod ntp;
-mod readings;
+pub(crate) mod ntp;
+pub(crate) mod readings;
 mod timekeeper;
 mod way;
 

@@ -34,6 +34,7 @@ pub enum Trouble {
     Denies,
 }
 
+/// The requests to one server.
 #[derive(Default)]
 pub struct Client {
     /// The nonces that have had no reply, with when each was sent. The oldest comes first.
@@ -53,6 +54,7 @@ pub struct Client {
 }
 
 impl Client {
+    /// Notes that a query which `arrived` then needs a reading.
     pub fn want(&mut self, arrived: Duration) {
         self.wanted = self.wanted.max(arrived);
     }
@@ -67,6 +69,7 @@ impl Client {
         (self.sent_at + gap).max(self.rests_until)
     }
 
+    /// Whether queries may count on a reply.
     pub fn replies_soon(&self, now: Duration) -> bool {
         self.trouble.is_none() && self.unanswered_since.is_none_or(|since| now < since + PATIENCE)
     }

@@ -42,6 +42,7 @@ pub struct Readings {
 }
 
 impl Readings {
+    /// Adds one, and forgets those that are too old.
     pub fn note(&mut self, reading: Reading) {
         if self.latest.is_none_or(|it| it.began <= reading.began) {
             self.latest = Some(reading);

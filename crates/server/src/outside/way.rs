@@ -117,12 +117,22 @@ impl Opened {
         match self.0 {
             Source::Timekeeper(clock) => {
                 exposed.use_clock(clock.clone());
-                thread.spawn(move || clock.run(&exposed)).map(drop)
+                thread
+                    .spawn(move || {
+                        crate::sys::set_thread_urgent(true);
+                        clock.run(&exposed)
+                    })
+                    .map(drop)
             }
             Source::Kernel(clock) => {
                 let clock = Arc::new(clock);
                 exposed.use_clock(clock.clone());
-                thread.spawn(move || clock.run(&exposed)).map(drop)
+                thread
+                    .spawn(move || {
+                        crate::sys::set_thread_urgent(true);
+                        clock.run(&exposed)
+                    })
+                    .map(drop)
             }
             Source::None => Ok(()),
         }

@@ -29,7 +29,7 @@ use self::history::History;
 pub use self::journal::Journal;
 pub use self::messages::Messages;
 use self::notify::Target;
-pub use self::roll::{LastTransfer, last_transfers};
+pub use self::roll::{LastTransfer, Sending, is_transferring, last_transfers};
 pub use self::serials::Serials;
 pub use self::transfer::Transfer;
 use crate::front::Incoming;

@@ -1,6 +1,7 @@
-//! What this process has last sent to each secondary, for its status.
+//! What this process is sending to secondaries, and has last sent to each.
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -9,6 +10,29 @@ const MAX_SECONDARIES: usize = 64;
 
 /// The latest comes last.
 static ROLL: Mutex<Vec<(IpAddr, LastTransfer)>> = Mutex::new(Vec::new());
+
+static RUNNING: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts a transfer as running, for as long as it is held.
+pub struct Sending(());
+
+impl Sending {
+    pub fn begin() -> Self {
+        RUNNING.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for Sending {
+    fn drop(&mut self) {
+        RUNNING.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Whether any AXFR or IXFR is being sent.
+pub fn is_transferring() -> bool {
+    RUNNING.load(Relaxed) > 0
+}
 
 /// The last whole AXFR or IXFR to one address. A status is public, so this leaves the address out.
 #[derive(Clone, Copy, Debug)]

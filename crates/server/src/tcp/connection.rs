@@ -2,16 +2,20 @@
 //! is ready, in any order (RFC 7766 §6.2.1.1).
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use septet_zone::answer::{TCP_REPLY_BYTES, Transport};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Service;
@@ -20,17 +24,20 @@ use crate::front::Incoming;
 use crate::intake::{self, Intake};
 use crate::listener::end_turn_if_long;
 use crate::room::{DeferredQueries, Seats};
-use crate::stop::Phase;
+use crate::secondaries::Sending;
+use crate::stop::{Phase, is_left_to_heir};
 use crate::{Response, Slot, View, Wait, uptime};
 
 /// Room made for each read.
 pub const READ_BYTES: usize = 4 << 10;
+/// The same after a read that has filled that room with a registrar's updates.
+const BUSY_READ_BYTES: usize = 16 << 10;
 /// A connection has this part again of the memory for waiting queries, for when strangers have
 /// filled what all share. By default that is about 50 queries, or 13,000 at a listed address.
 const RESERVE_DIVISOR: usize = 2_048;
 const LISTED_RESERVE_DIVISOR: usize = 8;
-/// A block brings many verdicts at once.
-const VERDICTS_PER_WRITE: usize = 256;
+/// So many updates may [pass the clerk](Intake::pass) before the connection looks at its verdicts again.
+const MAX_PASSING: usize = 64;
 /// How long a client has to take its last replies and close.
 const LINGER: Duration = Duration::from_millis(100);
 /// A client that closes its half just after its last message still wants the replies. One that does
@@ -44,53 +51,64 @@ thread_local! {
     static REPLY: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-/// Serves until the client is done or the server stops. `input` has been read already.
+/// A connection's only open update, which the stopping server would answer with `refusal`. Both have their lengths.
+pub struct CutShort {
+    pub update: Vec<u8>,
+    pub refusal: Vec<u8>,
+}
+
+/// Serves until the client is done or the server stops. `input` has been read already. If it
+/// `may_be_handed_back`, the connection may be left open with an update that was cut short.
 pub async fn serve(
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
     input: BytesMut,
-    client: IpAddr,
+    (client, may_be_handed_back): (IpAddr, bool),
     service: &Service,
     slot: &Arc<Slot>,
-) -> io::Result<()> {
-    // The clerk bounds the updates that wait for one.
-    let (sender, verdicts) = mpsc::unbounded_channel();
+) -> io::Result<Option<CutShort>> {
     let (intake, clerk) = Intake::new(service.updates.clone(), Default::default());
     let clerk = clerk.of_connection(&service.rush, slot.clone(), service.loans.clone());
     let divisor = if slot.is_listed() { LISTED_RESERVE_DIVISOR } else { RESERVE_DIVISOR };
     let reserve = Seats::new(service.limits.waiting_query_bytes / divisor);
-    let state = Connection::new(service, client, intake, reserve, input);
+    let state = Connection {
+        may_be_handed_back,
+        ..Connection::new(service, client, intake, reserve, input)
+    };
     // In one task, an update needs one turn on its way in and one on its way out. The clerk gives way
-    // between signature checks, so queries do not wait for them.
+    // between signature checks, so queries do not wait for them. In a set it is polled only for work.
+    let mut clerk = FuturesUnordered::from_iter([slot.run_part(clerk.submit_all())]);
     tokio::select! {
-        ended = converse(reader, writer, state, verdicts, slot) => ended,
-        () = slot.run_part(clerk.run(move |(), reply| drop(sender.send(reply)))) => Ok(()),
+        biased;
+        ended = converse(reader, writer, state, slot) => ended,
+        _ = clerk.next() => Ok(None),
     }
 }
 
-/// Reads messages, and writes their replies and the clerk's `verdicts`.
+/// Reads messages, and writes their replies.
 async fn converse(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     mut state: Connection<'_>,
-    mut verdicts: mpsc::UnboundedReceiver<Vec<u8>>,
     slot: &Slot,
-) -> io::Result<()> {
+) -> io::Result<Option<CutShort>> {
     let service = state.service;
-    let (mut published, mut phases) = (service.exposed.subscribe(), service.phase.clone());
+    let mut published = service.exposed.subscribe();
+    let mut next_phase = pin!(phase_after(Phase::Serving, service.phase.clone()));
     // Setting a timer for each message would cost more than answering it. So one may ring too early.
-    let (mut replies, mut alarm) = (Vec::new(), pin!(sleep(service.patience(Phase::Serving))));
+    let mut alarm = pin!(sleep(service.patience(Phase::Serving)));
     loop {
         end_turn_if_long().await;
-        let phase = *phases.borrow_and_update();
+        let phase = *service.phase.borrow();
         let now = state.answer(phase);
         let (is_owed, has_output) = (state.is_owed(), state.output.is_pending());
         state.is_spent |= state.spent_at.take_if(|at| *at <= Instant::now()).is_some();
         let wanted_bytes = state.wanted_bytes(phase);
         if state.output.has_overflowed() {
-            return Ok(());
+            return Ok(None);
         }
         let is_transferring = state.transfer.is_some();
+        state.sending.take_if(|_| !is_transferring && !has_output);
         if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
             break;
         }
@@ -111,23 +129,43 @@ async fn converse(
             alarm.as_mut().reset(due);
         }
         let mut reader = (&mut reader).take(wanted_bytes);
+        let (waiting_updates, intake, output) =
+            (&mut state.waiting_updates, &state.intake, &mut state.output);
+        let move_output = poll_fn(|context| {
+            if has_output
+                && let Poll::Ready(written) = pin!(output.write_to(&mut writer)).poll(context)
+            {
+                return Poll::Ready(written.map(|()| Progress::Written));
+            }
+            if *waiting_updates == 0 {
+                return Poll::Pending;
+            }
+            let put = |(), reply: &[u8]| {
+                *waiting_updates -= 1;
+                output.put(reply);
+            };
+            intake.poll_replies(context, put).map(|()| Ok(Progress::Verdicts))
+        });
         tokio::select! {
             biased;
-            written = state.output.write_to(&mut writer), if has_output => {
-                written?;
-                state.last_progress = Instant::now();
-            }
+            progress = move_output => match progress? {
+                Progress::Written => state.last_progress = Instant::now(),
+                Progress::Verdicts => match state.cut_short(has_output) {
+                    Some(cut_short) => return Ok(Some(cut_short)),
+                    None => state.have_put_verdicts(slot),
+                },
+            },
             next = async { state.transfer.as_mut()?.recv().await }, if is_transferring && has_room => {
                 match next {
-                    Some(message) => state.output.put(&message),
+                    Some(message) => {
+                        state.sending.get_or_insert_with(Sending::begin);
+                        state.output.put(&message);
+                    }
                     None => state.transfer = None,
                 }
             }
-            1.. = verdicts.recv_many(&mut replies, VERDICTS_PER_WRITE) => {
-                state.put_verdicts(&mut replies, slot);
-            }
             Ok(()) = published.changed(), if has_waiting => state.review(),
-            Ok(()) = phases.changed() => {}
+            () = &mut next_phase => next_phase.set(phase_after(*service.phase.borrow(), service.phase.clone())),
             () = state.intake.moved(), if is_backed_up => {}
             read = reader.read_buf(&mut state.input), if may_read => state.have_read(read)?,
             () = async { sleep(until_tick).await }, if has_waiting => {}
@@ -136,7 +174,20 @@ async fn converse(
             },
         }
     }
-    timeout(LINGER, part(reader, writer)).await?
+    timeout(LINGER, part(reader, writer)).await?.map(|()| None)
+}
+
+/// What has become of a connection's output.
+enum Progress {
+    Written,
+    Verdicts,
+}
+
+/// A connection keeps one, since joining and leaving the list of all that wait touches their memory too.
+async fn phase_after(phase: Phase, mut phases: watch::Receiver<Phase>) {
+    if phases.wait_for(|it| *it > phase).await.is_err() {
+        std::future::pending().await
+    }
 }
 
 /// Closing with input unread would reset the connection, and replies on their way could be lost.
@@ -154,6 +205,8 @@ struct Connection<'a> {
     client: IpAddr,
     /// The messages of a zone transfer. Further requests wait for its end.
     transfer: Option<mpsc::Receiver<Vec<u8>>>,
+    /// From a transfer's first message until the kernel has its last, since an exit would cut it off.
+    sending: Option<Sending>,
     /// Read into only while it holds no whole message, which bounds it.
     input: BytesMut,
     more_input: bool,
@@ -172,6 +225,9 @@ struct Connection<'a> {
     /// The input holds a whole message, which waits for the intake.
     is_backed_up: bool,
     waiting_updates: usize,
+    may_be_handed_back: bool,
+    /// Kept for that, until its verdict or another update comes.
+    only_update: Option<Vec<u8>>,
     /// A part of a message is no progress, or a byte now and then would keep a connection open.
     last_progress: Instant,
     /// When its client last sent a whole message, or was sent the verdict on an update. Replies do
@@ -191,6 +247,7 @@ impl<'a> Connection<'a> {
             service,
             client,
             transfer: None,
+            sending: None,
             input,
             more_input: true,
             listening_since: None,
@@ -205,6 +262,8 @@ impl<'a> Connection<'a> {
             intake,
             is_backed_up: false,
             waiting_updates: 0,
+            may_be_handed_back: false,
+            only_update: None,
             last_progress: Instant::now(),
             last_used: Instant::now(),
         }
@@ -258,9 +317,11 @@ impl<'a> Connection<'a> {
         }
         if phase >= Phase::Closing {
             self.room.close();
+            self.intake.close();
         }
         let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
-        let unread_bytes = input.len();
+        let (unread_bytes, was_filled) = (input.len(), input.len() == input.capacity());
+        let mut passes = 0;
         self.is_backed_up = false;
         self.reply = REPLY.take();
         self.reply.resize(TCP_REPLY_BYTES, 0);
@@ -274,7 +335,7 @@ impl<'a> Connection<'a> {
                 if self.is_backed_up {
                     break;
                 }
-                self.take(message, &view, now);
+                self.take(message, &view, now, &mut passes);
                 input.advance(2 + message.len());
                 self.had_message = true;
             } else {
@@ -294,12 +355,12 @@ impl<'a> Connection<'a> {
             input = BytesMut::from(&input[..]);
         }
         self.room.shrink();
-        input.reserve(READ_BYTES);
+        input.reserve(if was_filled && passes > 0 { BUSY_READ_BYTES } else { READ_BYTES });
         self.input = input;
         now
     }
 
-    fn take(&mut self, message: &[u8], view: &Arc<View>, now: Duration) {
+    fn take(&mut self, message: &[u8], view: &Arc<View>, now: Duration, passes: &mut usize) {
         if let Some(edge) = &self.service.edge
             && let Some(reply) = edge.intercept(message, Transport::Tcp, view)
         {
@@ -319,8 +380,13 @@ impl<'a> Connection<'a> {
             Response::Reply(length) => self.output.put(&self.reply[..length]),
             Response::Wait => self.hold(incoming, wait, view, now),
             Response::Update => {
-                if self.intake.offer(message, self.client, ()) {
+                let has_passed =
+                    *passes < MAX_PASSING && self.intake.pass(message, self.client, ());
+                *passes += usize::from(has_passed);
+                if has_passed || self.intake.offer(message, self.client, ()) {
                     self.waiting_updates += 1;
+                    let is_kept = self.may_be_handed_back && self.waiting_updates == 1;
+                    self.only_update = is_kept.then(|| framed(message));
                 } else {
                     self.output.put(&intake::busy_reply(message));
                 }
@@ -349,19 +415,32 @@ impl<'a> Connection<'a> {
         }
     }
 
-    fn put_verdicts(&mut self, replies: &mut Vec<Vec<u8>>, slot: &Slot) {
-        self.waiting_updates -= replies.len();
+    /// Its only update, if the heir is to answer that and the client waits for nothing else. Call it when
+    /// verdicts have been put, into an output that `had_more`.
+    fn cut_short(&mut self, had_more: bool) -> Option<CutShort> {
+        let (update, reply) = (self.only_update.take()?, first_message(self.output.unsent())?);
+        let is_idle = !(had_more || self.room.has_waiting() || self.room.has_due())
+            && self.transfer.is_none();
+        (is_idle && is_left_to_heir(&self.service.leaves_updates_to_heir, reply))
+            .then(|| CutShort { update, refusal: framed(reply) })
+    }
+
+    fn have_put_verdicts(&mut self, slot: &Slot) {
         self.spent_at = self.intake.spent_at();
         self.last_progress = Instant::now();
         self.last_used = self.last_progress;
-        let lender = slot.has_brought_update().then_some(&self.service.output_loans);
-        self.output.put_verdicts(replies, lender);
-        replies.clear();
+        if slot.has_brought_update() {
+            self.output.borrow_if_full(&self.service.output_loans);
+        }
     }
 }
 
 fn is_query(message: &[u8]) -> bool {
     message.get(2).is_some_and(|flags| flags & 0xf8 == 0)
+}
+
+fn framed(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u16).to_be_bytes(), message].concat()
 }
 
 /// Each message follows two bytes with its length (RFC 1035 §4.2.2).

@@ -5,13 +5,14 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 
 use super::Service;
-use super::connection::{self, READ_BYTES};
+use super::connection::{self, CutShort, READ_BYTES};
 use crate::Slot;
+use crate::hatch::Caller;
 use crate::stop::Phase;
 
 /// A handshake record that starts with a ClientHello (RFC 8446 §5.1 and §4). As DNS this would be
@@ -22,13 +23,20 @@ const CLIENT_HELLO: [Option<u8>; 6] = [Some(0x16), Some(3), None, None, None, So
 const TLS_OUTPUT_BYTES: usize = 16 << 10;
 
 pub async fn serve(
-    mut stream: TcpStream,
+    Caller { mut stream, update }: Caller<TcpStream>,
     client: IpAddr,
     service: &Service,
     slot: &Arc<Slot>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let (mut reader, writer) = stream.split();
+    // Its predecessor may have spoilt it, so nothing more is read.
+    if !update.is_empty() {
+        let (end, input) = (tokio::io::empty(), BytesMut::from(&update[..]));
+        return connection::serve(end, writer, input, (client, false), service, slot)
+            .await
+            .map(drop);
+    }
     let (mut input, opened) = (BytesMut::with_capacity(READ_BYTES), Instant::now());
     while may_be_tls(&input) && input.len() < CLIENT_HELLO.len() {
         if in_time(service, opened, reader.read_buf(&mut input)).await? == 0 {
@@ -36,7 +44,15 @@ pub async fn serve(
         }
     }
     if !may_be_tls(&input) {
-        return connection::serve(reader, writer, input, client, service, slot).await;
+        let heir = service.hand_back.as_ref();
+        let served =
+            connection::serve(reader, writer, input, (client, heir.is_some()), service, slot);
+        if let Some((CutShort { update, refusal }, heir)) = served.await?.zip(heir)
+            && heir.give(&stream, &update).is_err()
+        {
+            stream.write_all(&refusal).await?;
+        }
+        return Ok(());
     }
     let Some((acceptor, key_given_up)) = service.tls.acceptor() else { return Ok(()) };
     let session = async {
@@ -44,12 +60,12 @@ pub async fn serve(
         let mut secured = in_time(service, opened, acceptor.accept(from_the_start)).await?;
         secured.get_mut().1.set_buffer_limit(Some(TLS_OUTPUT_BYTES));
         let (reader, writer) = tokio::io::split(secured);
-        connection::serve(reader, writer, BytesMut::new(), client, service, slot).await
+        connection::serve(reader, writer, BytesMut::new(), (client, false), service, slot).await
     };
     tokio::select! {
         biased;
         () = key_given_up => Ok(()),
-        ended = session => ended,
+        ended = session => ended.map(drop),
     }
 }
 

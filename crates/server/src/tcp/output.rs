@@ -7,6 +7,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, BytesMut};
+use futures::FutureExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::intake::{Loan, Loans};
@@ -33,6 +34,10 @@ impl Output {
         self.unflushed
     }
 
+    pub fn unsent(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes.len() >= if self.loan.is_some() { PAUSE_BYTES_WITH_LOAN } else { PAUSE_BYTES }
     }
@@ -42,28 +47,31 @@ impl Output {
     }
 
     pub fn put(&mut self, message: &[u8]) {
+        self.bytes.reserve(2 + message.len());
         self.bytes.put_u16(message.len() as u16);
         self.bytes.put_slice(message);
         self.unflushed = true;
     }
 
-    /// Borrows from `lender` if it needs to.
-    pub fn put_verdicts(&mut self, replies: &[Vec<u8>], lender: Option<&Loans>) {
-        self.bytes.reserve(replies.iter().map(|reply| 2 + reply.len()).sum());
-        replies.iter().for_each(|reply| self.put(reply));
+    /// Call it after verdicts have been put.
+    pub fn borrow_if_full(&mut self, lender: &Loans) {
         if self.loan.is_none() && self.is_full() {
-            self.loan = lender.and_then(Loans::borrow);
+            self.loan = lender.borrow();
         }
     }
 
     /// Makes some progress, and loses nothing if it is cancelled.
     pub async fn write_to(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        if !self.bytes.is_empty() {
+        if self.bytes.is_empty() {
+            writer.flush().await?;
+        } else {
             let written = writer.write(&self.bytes).await?;
             self.bytes.advance(written);
-            return Ok(());
+            match self.bytes.is_empty().then(|| writer.flush().now_or_never()).flatten() {
+                Some(flushed) => flushed?,
+                None => return Ok(()),
+            }
         }
-        writer.flush().await?;
         *self = Output::default();
         Ok(())
     }

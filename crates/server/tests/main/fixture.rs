@@ -11,8 +11,8 @@ use domain::base::iana::Rcode;
 use domain::base::opt::UnknownOptData;
 use futures::future::BoxFuture;
 use septet_server::{
-    Exposed, Limits, Options, Prospect, Served, Server, Settings, Sockets, Updates, Verdict, View,
-    serve_with,
+    Batches, Exposed, Limits, Options, Prospect, Reply, ReplyTo, Served, Server, Settings, Sockets,
+    Updates, Verdict, View, serve_with,
 };
 use septet_zone::testing::LocalSigner;
 use septet_zone::{Name, Snapshot, Validity};
@@ -25,13 +25,14 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Submitted {
     pub message: Bytes,
+    pub is_in_batch: bool,
     verdict: oneshot::Sender<Verdict>,
 }
 
 impl Submitted {
     /// Acknowledges it with as many bytes as a signed verdict has.
     pub fn acknowledge(self) {
-        let option = Some((65_302, vec![0; 400]));
+        let option = Some((65_302, vec![0; 400].into()));
         let verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option };
         self.verdict.send(verdict).expect("the server waits for the verdict");
     }
@@ -60,8 +61,28 @@ impl Updates for Desk {
     }
 
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
+        self.take(message, false)
+    }
+
+    fn batches(&self) -> Option<&dyn Batches> {
+        Some(self)
+    }
+}
+
+impl Batches for Desk {
+    fn submit(&self, message: Bytes, reply: ReplyTo) {
+        let verdict = self.take(message, true);
+        tokio::spawn(async move {
+            let verdict = verdict.await;
+            reply.send(Reply { was_first: !verdict.is_of_forgery(), verdict })
+        });
+    }
+}
+
+impl Desk {
+    fn take(&self, message: Bytes, is_in_batch: bool) -> BoxFuture<'static, Verdict> {
         let (verdict, decided) = oneshot::channel();
-        let _ = self.0.send(Submitted { message, verdict });
+        let _ = self.0.send(Submitted { message, is_in_batch, verdict });
         Box::pin(async {
             decided.await.unwrap_or(Verdict { rcode: Rcode::FORMERR, reason: None, option: None })
         })

@@ -44,6 +44,24 @@ fn a_cookie_is_given_and_recognised() {
 }
 
 #[test]
+fn id_server_tells_the_same_name_even_without_a_lease() {
+    for (nsid, is_told) in [("north", true), ("", false)] {
+        let fixture = Fixture::set(Settings { nsid: Some(nsid.into()), ..Settings::default() });
+        let wait_limit = Duration::from_millis(1);
+        fixture.exposed.publish(View { lease_until: Duration::ZERO, wait_limit, ..snapshot(1) });
+        for client in [&Udp::to(fixture.address) as &dyn Client, &Tcp::to(fixture.address)] {
+            for name in [&b"\x02ID\x06server"[..], b"\x08hostname\x04bind"] {
+                let question = [name, b"\0\0\x10\0\x03"].concat();
+                let reply = client.ask(&[b"\0\x01\0\0\0\x01\0\0\0\0\0\0", &question[..]].concat());
+                let record = b"\xc0\x0c\0\x10\0\x03\0\0\0\0\0\x06\x05north";
+                let told = [b"\0\x01\x84\0\0\x01\0\x01\0\0\0\0", &question[..], record].concat();
+                assert_eq!((reply == told, reply[7]), (is_told, is_told.into()), "{reply:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn nsid_is_told_only_when_asked_and_also_after_a_wait() {
     let fixture = Fixture::set(Settings { nsid: Some("north".into()), ..Settings::default() });
     let wait_limit = Duration::from_millis(1);

@@ -113,14 +113,17 @@ fn a_query_waits_only_for_the_version_that_changes_its_answer() {
 
 #[test]
 fn a_query_that_came_before_a_block_can_have_been_published_does_not_wait_for_it() {
-    let spared = |spared_until| View {
+    let undecided = |spared_until| View {
         undecided: Some(septet_server::Undecided { above: 1, spared_until }),
         ..between(1, 2)
     };
-    let (mut wait, just_before) = (Wait::new(ARRIVED), ARRIVED - Duration::from_nanos(1));
-    assert!(step(&spared(just_before), &moving(1), &mut wait, ARRIVED).is_none());
-    let reply = step(&spared(ARRIVED), &moving(1), &mut wait, ARRIVED);
-    assert_eq!(reply, at_once(&between(1, 1), &moving(1)));
+    let current = |current_until| View { current_until, ..between(1, 2) };
+    for spared in [undecided, current] {
+        let (mut wait, just_before) = (Wait::new(ARRIVED), ARRIVED - Duration::from_nanos(1));
+        assert!(step(&spared(just_before), &moving(1), &mut wait, ARRIVED).is_none());
+        let reply = step(&spared(ARRIVED), &moving(1), &mut wait, ARRIVED);
+        assert_eq!(reply, at_once(&between(1, 1), &moving(1)));
+    }
 }
 
 #[test]

@@ -107,6 +107,22 @@ fn a_transfer_keeps_its_version_and_an_ixfr_leads_from_there_to_the_next() {
 }
 
 #[test]
+fn a_transfer_counts_as_running_until_a_stop_can_no_longer_cut_it_off() {
+    let fixture = serving(Secondaries::default());
+    let tcp = Tcp::to(fixture.address);
+    socket2::SockRef::from(&tcp.0).set_recv_buffer_size(64 << 10).unwrap();
+    let mut received = records(&tcp.ask(&axfr()));
+    assert!(septet_server::is_transferring());
+    while septet_server::is_transferring() && received.first() != received.last() {
+        received.extend(records(&tcp.receive()));
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    wait_until("it has ended", || !septet_server::is_transferring());
+    drop(fixture);
+    assert!(runs(&tcp, received, 2)[0].len() > 4 * 2000);
+}
+
+#[test]
 fn between_two_ticks_a_transfer_waits_for_the_next_although_no_view_exposes_just_that() {
     let after_tick = |serial, since_height| {
         let pending = Pending { versions: 1.try_into().unwrap(), since_height };

@@ -201,3 +201,25 @@ fn a_query_with_no_question_is_answered_while_an_update_waits() {
     let _undecided = server.next_update();
     assert_eq!(tcp.ask(&[0; 12])[..3], [0, 0, 0x80]);
 }
+
+#[test]
+fn updates_join_batches_in_their_order_from_a_genuine_one_until_a_forgery() {
+    let mut fixture = Fixture::new(patient());
+    let tcp = Tcp::to(fixture.address);
+    let send = |ids: std::ops::Range<u16>| {
+        ids.clone().for_each(|id| tcp.send(&update(SENT_TO_ALL + id)));
+        let submitted = Vec::from_iter(ids.clone().map(|_| fixture.next_update()));
+        assert!(submitted.iter().map(|it| id_and_rcode(&it.message).0 - SENT_TO_ALL).eq(ids));
+        submitted
+    };
+    let mut open = send(0..90);
+    assert!(open.iter().enumerate().all(|(at, it)| it.is_in_batch == (at > 0)));
+    open.remove(50).decide(Rcode::NOTAUTH);
+    assert_eq!(id_and_rcode(&tcp.receive()), (SENT_TO_ALL + 50, Rcode::NOTAUTH));
+    open.extend(send(90..91));
+    assert!(!open[89].is_in_batch);
+
+    let _stopping = fixture.stop(Duration::ZERO);
+    assert!(open.iter().all(|_| id_and_rcode(&tcp.receive()).1 == Rcode::SERVFAIL));
+    tcp.expect_closed();
+}

@@ -230,6 +230,38 @@ fn an_update_over_udp_that_outlasts_a_handover_gets_its_outcome_from_the_heir() 
     assert_eq!(id_and_rcode(&client.receive()), (2, Rcode::NOERROR));
 }
 
+/// The first reply to a client whose `updates` on one connection outlast a handover, unless it was handed back.
+fn reply_at_a_handover(updates: u16) -> Option<Rcode> {
+    let (warden, hand_back) = septet_server::HandedBack::pair().unwrap();
+    let (limits, hand_back) = (patient(), Some(hand_back));
+    let options = Options { limits, hand_back, ..Default::default() };
+    let mut old = Fixture::with(options, bind_in_order());
+    let mut client = Tcp::to(old.address);
+    let submit = |id| {
+        client.send(&update(id));
+        old.next_update()
+    };
+    let (_undecided, limit) = (Vec::from_iter((1..=updates).map(submit)), Duration::from_millis(1));
+    let stopping =
+        old.stop_with(septet_server::Grace { updates: limit, queries: limit, has_heir: true });
+    wait_until("the server has stopped", || stopping.is_finished());
+    drop(warden);
+    let mut start = [0; 14];
+    std::io::Read::read_exact(&mut client.0, &mut start).ok()?;
+    Some(Rcode::masked_from_int(start[5]))
+}
+
+#[test]
+fn an_update_that_is_alone_on_its_connection_is_left_to_the_heir() {
+    assert_eq!(reply_at_a_handover(1), None);
+}
+
+#[test]
+#[should_panic(expected = "Rcode::SERVFAIL")]
+fn known_bug_272_so_are_several() {
+    assert_eq!(reply_at_a_handover(2), None);
+}
+
 #[test]
 fn a_stopping_server_outstays_its_grace_for_updates_only_while_a_query_waits() {
     let (mut server, clients) = serving(between(1, 2), patient());

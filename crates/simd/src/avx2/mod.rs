@@ -30,6 +30,13 @@ fn is_available() -> bool {
     is_x86_feature_detected!("avx2")
 }
 
+vectorized! {
+    /// Four lanes without a rotation gain too little.
+    fn sha512_each(_: &[crate::challenge::Parts]) -> Option<[[u8; 64]; crate::LANES]> {
+        None
+    }
+}
+
 #[inline]
 fn to_register(lanes: [u32; LANES]) -> __m256i {
     // SAFETY: both types have 32 bytes, and any bytes are a value of either.

@@ -5,7 +5,7 @@
 //! section 2 of the BLAKE3 specification.
 
 use super::blake3_rounds::{BLOCK_BYTES, CHUNK_END, CHUNK_START, ROOT, compress, hash_block};
-use super::{from_register, load, load_half, to_register, to_words};
+use super::{from_register, load, load_at, load_half, to_register, to_words};
 use crate::hash::{Hash, LANES, Message, Mode};
 use crate::nonce::Block;
 use std::arch::x86_64::*;
@@ -52,11 +52,11 @@ vectorized! {
         let (mut left, block_bytes) = (words(lengths), splat(BLOCK_BYTES as u32));
         let (mut unfinished, mut index) = (u16::MAX, 0);
         while unfinished != 0 {
-            let mut blocks = [[0; BLOCK_BYTES]; LANES];
+            let mut blocks = [splat(0); LANES];
             for (block, message) in blocks.iter_mut().zip(group) {
-                copy_block(message, index * BLOCK_BYTES, block);
+                *block = block_of(message, index * BLOCK_BYTES);
             }
-            let block = transpose(std::array::from_fn(|lane| load(&blocks[lane])));
+            let block = transpose(blocks);
             let is_last = _mm512_cmple_epi32_mask(left, block_bytes);
             let flags = splat(mode as u32 | if index == 0 { CHUNK_START } else { 0 });
             let flags = _mm512_mask_or_epi32(flags, is_last, flags, splat(CHUNK_END | ROOT));
@@ -68,6 +68,16 @@ vectorized! {
             left = _mm512_sub_epi32(left, block_bytes);
         }
         chaining
+    }
+
+    /// The bytes of a message from `start` on, and zeros after its end.
+    fn block_of([head, tail]: &Message, start: usize) -> Words {
+        let tail = tail.get(start.saturating_sub(head.len())..).unwrap_or_default();
+        let head = head.get(start..).unwrap_or_default();
+        match head.first_chunk() {
+            Some(whole) => load(whole),
+            None => load_at(load_at(splat(0), 0, head), head.len(), tail),
+        }
     }
 
     /// Four perfect shuffles of 256 words exchange their rows and columns.
@@ -90,20 +100,5 @@ vectorized! {
 
     fn words(each: [u32; LANES]) -> Words {
         to_register(std::array::from_fn(|at| u64::from(each[2 * at]) | u64::from(each[2 * at + 1]) << 32))
-    }
-}
-
-/// Copies as much of the message from `start` on as `block` can take.
-#[inline]
-fn copy_block([head, tail]: &Message, start: usize, block: &mut [u8; BLOCK_BYTES]) {
-    let tail = tail.get(start.saturating_sub(head.len())..).unwrap_or_default();
-    let head = head.get(start..).unwrap_or_default();
-    if let Some(whole) = if head.is_empty() { tail } else { head }.first_chunk() {
-        *block = *whole;
-    } else {
-        let (first, rest) = block.split_at_mut(head.len());
-        let length = rest.len().min(tail.len());
-        first.copy_from_slice(head);
-        rest[..length].copy_from_slice(&tail[..length]);
     }
 }

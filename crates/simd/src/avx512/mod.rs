@@ -5,7 +5,7 @@
 /// Marks functions as needing AVX-512 IFMA, which makes its intrinsics safe inside them.
 macro_rules! vectorized {
     ($($function:item)*) => {
-        $(#[target_feature(enable = "avx512f,avx512ifma")] #[inline] $function)*
+        $(#[target_feature(enable = "avx512f,avx512bw,avx512ifma")] #[inline] $function)*
     };
 }
 
@@ -19,26 +19,21 @@ mod field;
 mod limbs;
 #[path = "../p256_lanes/mod.rs"]
 mod p256_lanes;
+mod sha512;
 
-use crate::{
-    LANES,
-    hash::{self, Hash, Message, Mode},
-};
-use std::arch::x86_64::{__m256i, __m512i};
+use crate::{LANES, challenge::Parts, hash};
+use std::arch::x86_64::{__m256i, __m512i, _mm512_mask_loadu_epi8};
 
 fn is_available() -> bool {
-    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")
+    is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512ifma")
 }
 
-pub fn keyed_each(
-    _: curve::Simd,
-    mode: Mode,
-    key: &[u8; 32],
-    messages: &[Message],
-    hashes: &mut Vec<Hash>,
-) {
-    // SAFETY: a `Simd` proves that the processor has the instructions.
-    unsafe { blake3::keyed_each(mode, key, messages, hashes) }
+vectorized! {
+    fn sha512_each(messages: &[Parts]) -> Option<[[u8; 64]; LANES]> {
+        Some(sha512::each(messages))
+    }
 }
 
 #[inline]
@@ -57,6 +52,19 @@ fn from_register(register: __m512i) -> [u64; LANES] {
 fn load(bytes: &[u8; 64]) -> __m512i {
     // SAFETY: as above.
     unsafe { std::mem::transmute(*bytes) }
+}
+
+vectorized! {
+    /// `block`, with as many of `bytes` from its byte `at` on as fit.
+    fn load_at(block: __m512i, at: usize, bytes: &[u8]) -> __m512i {
+        let count = bytes.len().min(64_usize.saturating_sub(at));
+        if count == 0 {
+            return block;
+        }
+        let mask = u64::MAX >> (64 - count) << at;
+        // SAFETY: only the bytes in the mask are read, and those are the first `count` of `bytes`.
+        unsafe { _mm512_mask_loadu_epi8(block, mask, bytes.as_ptr().wrapping_sub(at).cast()) }
+    }
 }
 
 #[inline]

@@ -26,7 +26,19 @@ pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
     compare_nonces(Some(simd), &mut choices.clone())?;
     compare_verdicts(simd, &mut choices)?;
     compare_lists(simd, &mut choices)?;
-    compare_hashes(simd, &mut choices)
+    compare_hashes(simd, &mut choices)?;
+    compare_challenges(simd, &mut choices)
+}
+
+/// Compares with the `sha2` crate, for each length at which the padding lies differently.
+fn compare_challenges(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let text: Vec<u8> = (0..10).flat_map(|_| choices.bytes::<64>()).collect();
+    let (point, key) = (choices.bytes(), choices.bytes());
+    let parts = |length: usize| {
+        (&point, &key, &text[choices.below(128)..][..length + 128 * choices.below(4)])
+    };
+    let all = Vec::from_iter((0..128).chain(0..3).map(parts));
+    ensure(all.iter().copied().map(crate::challenge::of).eq(simd.challenges(&all)), "a challenge")
 }
 
 /// Compares with the `blake3` crate. Many of the lengths are next to the end of a block or a chunk.

@@ -13,8 +13,8 @@ mod rows;
 mod tabled;
 mod verify;
 
-use super::{blake3, digits, field, is_available};
-use crate::{LANES, Signed, hash, nonce::Block, table::Table};
+use super::{blake3, digits, field, is_available, sha512_each};
+use crate::{LANES, Signed, challenge::Parts, hash, nonce::Block, table::Table};
 use comb::{Comb, Scalars};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use point::{NEUTRAL, Point};
@@ -43,6 +43,11 @@ impl Simd {
         unsafe { verify::strictly(signatures) }
     }
 
+    pub fn challenges(self, group: &[Parts]) -> [Scalar; LANES] {
+        // SAFETY: see the top of this file.
+        unsafe { verify::challenges(group) }
+    }
+
     pub fn table_of_key(self, key: &[u8; 32]) -> Option<Table> {
         // SAFETY: see the top of this file.
         unsafe { verify::table_of_key(key) }
@@ -51,6 +56,17 @@ impl Simd {
     pub fn verify_by_tables(self, signatures: &[(Signed, &Table)]) -> Vec<bool> {
         // SAFETY: see the top of this file.
         unsafe { verify::by_tables(signatures) }
+    }
+
+    pub(crate) fn keyed_each(
+        self,
+        mode: hash::Mode,
+        key: &[u8; 32],
+        messages: &[hash::Message],
+        hashes: &mut Vec<hash::Hash>,
+    ) {
+        // SAFETY: see the top of this file.
+        unsafe { blake3::keyed_each(mode, key, messages, hashes) }
     }
 
     pub(crate) fn hash_with_each(

@@ -3,14 +3,14 @@
 
 use super::{
     point::{Multiples, Point, digits},
-    rows, tabled,
+    rows, sha512_each, tabled,
 };
 use crate::{
     LANES, Signed,
+    challenge::{self, Parts},
     table::{BASE_BITS, KEY_BITS, Table},
 };
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
-use sha2::{Digest, Sha512};
 use std::sync::OnceLock;
 
 /// A reduced scalar is below 2^253.
@@ -19,23 +19,27 @@ const SCALAR_DIGITS: usize = 64;
 static BASE: OnceLock<Multiples> = OnceLock::new();
 static BASE_TABLE: OnceLock<Table> = OnceLock::new();
 
-/// S and k of each signature, and the lanes whose S is reduced. The other lanes have zeros.
-fn scalars<'a>(signatures: impl Iterator<Item = &'a Signed<'a>>) -> ([[[u8; 32]; LANES]; 2], u8) {
-    let ([mut responses, mut challenges], mut valid) = ([[[0; 32]; LANES]; 2], 0_u8);
-    for (lane, Signed { key, message, signature }) in signatures.enumerate() {
-        let [r, s] = [0, 1].map(|half| signature.as_chunks::<32>().0[half]);
-        if Scalar::from_canonical_bytes(s).is_some().into() {
-            let hash = Sha512::new().chain_update(r).chain_update(key).chain_update(message);
-            challenges[lane] =
-                Scalar::from_bytes_mod_order_wide(&hash.finalize().into()).to_bytes();
-            responses[lane] = s;
-            valid |= 1 << lane;
-        }
-    }
-    ([responses, challenges], valid)
-}
-
 vectorized! {
+    /// The challenges of up to eight signatures.
+    pub fn challenges(group: &[Parts]) -> [Scalar; LANES] {
+        challenge::of_group(group, |group| sha512_each(group))
+    }
+
+    /// S and k of each signature, and the lanes whose S is reduced. The other lanes have an S of zero.
+    fn scalars<'a>(signatures: impl Iterator<Item = &'a Signed<'a>>) -> ([[[u8; 32]; LANES]; 2], u8) {
+        let (mut responses, mut valid) = ([[0; 32]; LANES], 0_u8);
+        let (mut parts, mut count): ([Parts; LANES], _) = ([(&[0; 32], &[0; 32], &[]); LANES], 0);
+        for (lane, &Signed { key, message, signature }) in signatures.enumerate() {
+            let [r, s] = [0, 1].map(|half| &signature.as_chunks::<32>().0[half]);
+            (parts[lane], count) = ((r, key, message), lane + 1);
+            if Scalar::from_canonical_bytes(*s).is_some().into() {
+                responses[lane] = *s;
+                valid |= 1 << lane;
+            }
+        }
+        ([responses, challenges(&parts[..count]).map(|it| it.to_bytes())], valid)
+    }
+
     /// The table of -A, unless no signature is valid under that key.
     pub fn table_of_key(key: &[u8; 32]) -> Option<Table> {
         let [(key, on_curve)] = Point::decompress(&[[*key; LANES]]);

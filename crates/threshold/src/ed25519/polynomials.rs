@@ -1,6 +1,7 @@
 //! What round 1 has found, in either of its two forms.
 
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
+use septet_simd::Simd;
 
 use super::equation::{Expected, MAX_UNFOLDED};
 use super::{Ed25519, nonce_rows::NonceRows};
@@ -14,6 +15,11 @@ pub(super) enum Polynomials {
 }
 
 impl Polynomials {
+    /// The lanes in which they were found, if any.
+    pub fn simd(&self) -> Option<Simd> {
+        if let Self::ByRow(rows) = self { Some(rows.simd) } else { None }
+    }
+
     /// The points R.
     pub fn nonce_points(&self) -> Row {
         match self {

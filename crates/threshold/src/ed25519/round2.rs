@@ -11,7 +11,7 @@
 //! they are new for each batch, so an observer gets a few timings of each set and no more.
 
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use sha2::{Digest, Sha512};
+use septet_simd::{Simd, challenge};
 
 use super::{Ed25519, equation::Expected, polynomials::Polynomials, products};
 use crate::poly::{self, Parity};
@@ -64,7 +64,7 @@ impl Combiner {
         let group = share.sharing().group();
         let key = share.sharing().public_key();
         let nonce_points = polynomials.nonce_points();
-        let challenges = challenges(&nonce_points, &key, messages);
+        let challenges = challenges(polynomials.simd(), &nonce_points, &key, messages);
         let values = responses(share, nonces, &challenges);
         let expected = polynomials.expected(&weights);
         Self {
@@ -92,7 +92,7 @@ impl Combiner {
         nonces: &[Scalar],
     ) -> Option<Row> {
         let nonce_points = self.polynomials.nonce_points_again(self.group)?;
-        let challenges = challenges(&nonce_points, &share.key_copy, messages);
+        let challenges = challenges(None, &nonce_points, &share.key_copy, messages);
         Some(responses(share, nonces, &challenges))
     }
 
@@ -186,14 +186,19 @@ fn responses(share: &Share, nonces: &[Scalar], challenges: &[Scalar]) -> Row {
     nonces.iter().zip(challenges).map(respond).collect()
 }
 
-fn challenges(nonce_points: &Row, key: &[u8; 32], messages: &[Vec<u8>]) -> Vec<Scalar> {
-    nonce_points.iter().zip(messages).map(|(r, message)| challenge(r, key, message)).collect()
-}
-
-/// RFC 8032, section 5.1.6, step 4.
-fn challenge(nonce_point: &[u8; 32], key: &[u8; 32], message: &[u8]) -> Scalar {
-    let hash = Sha512::new().chain_update(nonce_point).chain_update(key).chain_update(message);
-    Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
+/// Rule: of a row's two calculations only one hashes in lanes, so a flaw there never reaches a peer.
+fn challenges(
+    simd: Option<Simd>,
+    nonce_points: &Row,
+    key: &[u8; 32],
+    messages: &[Vec<u8>],
+) -> Vec<Scalar> {
+    let parts =
+        nonce_points.iter().zip(messages).map(|(point, message)| (point, key, &message[..]));
+    match simd {
+        Some(simd) => simd.challenges(&Vec::from_iter(parts)),
+        None => parts.map(challenge::of).collect(),
+    }
 }
 
 /// The nonce point under which `response` answers `challenge` for the owner of `key`.

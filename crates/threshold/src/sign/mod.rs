@@ -126,7 +126,10 @@ impl<C: Scheme> Batch<C> {
     /// Takes a packet of either round, in any order. Only a site's first authentic packet of each
     /// round counts. Any other is ignored, and is held against nobody.
     pub fn receive(&mut self, from: u8, packet: Packet) {
-        with_clean_stack(|| self.take(from, packet));
+        // Many packets come after the end, and cleaning the stack is all that they would cost.
+        if let State::Signing(_) = self.state {
+            with_clean_stack(|| self.take(from, packet));
+        }
     }
 
     fn take(&mut self, from: u8, packet: Packet) {

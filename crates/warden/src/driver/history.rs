@@ -58,6 +58,13 @@ pub(super) fn verify(seal: &[u8], cluster: &Cluster) -> Option<SealedPauses> {
     StoredSeal::decode(seal)?.verify(cluster)
 }
 
+/// Whether incarnation `number` has an image, and claims no seal of a whole zone.
+pub(super) fn is_before_whole_seal(folder: &Folder, number: u64) -> bool {
+    let seal = |name| StoredSeal::decode(&read_bytes(&folder.data_of(number).join(name)).ok()?);
+    folder.data_of(number).join("images").is_dir()
+        && !SEAL_FILES.into_iter().filter_map(seal).any(|it| it.claims_whole_zone())
+}
+
 /// The seals in data folder `number`, and the faults in reading them. If its files have none, the
 /// warden's own copy stands in, which may be a second older.
 fn seals_in(

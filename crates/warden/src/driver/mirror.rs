@@ -5,7 +5,8 @@
 //! replica has shown the same hashes. So a replacement costs the replica little, and needs no disk.
 //!
 //! Rule: a process cannot put off its replacement for long. If its successor fails or is late, the next
-//! gets nothing from it, and after that it is ended in any case.
+//! gets nothing from it, and after that it is ended in any case. Only a primary of secondaries gets the
+//! time for one transfer more, and its clean successor says how large the zone is.
 
 use super::{binary::Binary, child::Child, sockets::PublicSockets};
 use crate::{
@@ -40,6 +41,12 @@ const START_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_QUERY_WAIT: Duration = Duration::from_secs(17);
 /// For the last replies of a process that retires.
 const SENDING_TIME: Duration = Duration::from_millis(100);
+/// A successor waits so long for its predecessor's transfers, and a second more for each so many bytes of
+/// the unpacked zone. An AXFR has 1.4 times as many, so that suffices for a link of 170 Mbit/s.
+const MIN_TRANSFER_TIME: Duration = Duration::from_secs(10);
+const TRANSFER_BYTES_PER_S: u64 = 15_000_000;
+/// No transfer may take longer.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3600);
 const MAX_EVENTS: usize = 64;
 
 enum Event {
@@ -66,6 +73,10 @@ struct Warden {
     /// Of successors, in this replacement.
     failures: u32,
     next_start: Instant,
+    /// The run that has last said that it is sending a transfer.
+    transferring: Option<u64>,
+    /// A successor's run, and until when that waits for such a transfer.
+    waiting: Option<(u64, Instant)>,
 }
 
 /// Runs the mirror in `folder` until SIGINT or SIGTERM, and replaces it once a `period`.
@@ -90,6 +101,8 @@ pub fn run_mirror(folder: MirrorFolder, period: Option<Duration>, log: Arc<Log>)
         successor: None,
         number: 1,
         failures: 0,
+        transferring: None,
+        waiting: None,
         folder,
         handout,
         log,
@@ -113,7 +126,8 @@ pub fn run_mirror(folder: MirrorFolder, period: Option<Duration>, log: Arc<Log>)
 impl Warden {
     fn tend(&mut self) -> Result<()> {
         let patience = self.period.unwrap_or_default().max(2 * MIN_PATIENCE) / 2;
-        if let Some(failed) = self.successor.take_if(|it| it.is_dead() || it.age() > patience) {
+        let is_late = |it: &Process| !it.is_loaded && it.age() > patience;
+        if let Some(failed) = self.successor.take_if(|it| it.is_dead() || is_late(it)) {
             warn!("a successor has not caught up, and {}", failed.end().manner());
             self.failures += 1;
         }
@@ -136,7 +150,10 @@ impl Warden {
         let fetches = |it: &Option<Process>| it.as_ref().is_some_and(|it| it.is_in_first_fetch);
         let both_fetch = fetches(&self.serving) && fetches(&self.successor);
         let cannot_wait = self.serving.is_none() || self.failures >= 2 || both_fetch;
-        let Some(successor) = self.successor.take_if(|it| it.is_loaded || cannot_wait) else {
+        let transfers = self.serving.as_ref().is_some_and(|it| Some(it.run) == self.transferring);
+        let waits = |run| transfers && self.waiting.is_some_and(|it| it.0 == run && now < it.1);
+        let is_ready = |it: &mut Process| (it.is_loaded && !waits(it.run)) || cannot_wait;
+        let Some(successor) = self.successor.take_if(is_ready) else {
             return Ok(());
         };
         (self.number, self.failures) = (self.number + 1, 0);
@@ -175,17 +192,32 @@ impl Warden {
     }
 
     fn serve(&mut self, mut process: Process) -> Result<()> {
-        let noted = files::write(&self.folder.pid_file(), format!("{}\n", process.pid()));
+        let (file, pid) = (self.folder.pid_file(), process.pid());
+        let note = || files::write(&file, format!("{pid}\n"));
+        // A successor is named only when its predecessor takes no more connections.
+        let noted = self.serving.is_none().then(note);
         process.serves = true;
         self.sockets.hand_to(self.number, &mut process, self.serving.take().as_mut())?;
         self.serving = Some(process);
-        noted
+        noted.unwrap_or_else(note)
     }
 
     fn hear(&mut self, run: u64, report: Report) {
         match report {
             Report::Loaded => {
                 self.successor.iter_mut().for_each(|it| it.is_loaded |= it.run == run);
+            }
+            Report::Transferring(transfers)
+                if self.serving.as_ref().is_some_and(|it| it.run == run) =>
+            {
+                self.transferring = transfers.then_some(run);
+            }
+            Report::StateBytes(bytes)
+                if self.successor.as_ref().is_some_and(|it| it.run == run && !it.is_loaded)
+                    && self.handout.config.dns.secondaries != Default::default() =>
+            {
+                let time = MIN_TRANSFER_TIME + Duration::from_secs(bytes / TRANSFER_BYTES_PER_S);
+                self.waiting = Some((run, Instant::now() + time.min(MAX_TRANSFER_TIME)));
             }
             Report::FirstFetch(fetches) => {
                 let processes = self.serving.iter_mut().chain(&mut self.successor);

@@ -6,6 +6,9 @@
 //! so cannot take that room too. The file has no name, so no replica can reach
 //! it, no backup copies it, and it goes when the warden does.
 //!
+//! A warm candidate shares the [segments](crate::segments) of a large zone. So on a disk that has no
+//! room to spare for a copy of those, the reserve covers only what differs from them.
+//!
 //! A candidate may be hostile too, and once it has a ticket its folders stay as well. So there is
 //! one such file, a *share*, for each candidate that a recovery may keep.
 //!
@@ -15,6 +18,7 @@
 //! Rule: the warden takes back only what exceeds the room that was free before the loan. The old
 //! replica had that room anyway, and needs it to vote.
 
+use super::history::is_before_whole_seal;
 use crate::{Folder, machine::MAX_PARKED};
 use anyhow::{Context, Result, ensure};
 use nix::{
@@ -44,12 +48,18 @@ const SECRETS_BYTES: u64 = 1 << 20;
 const FREE_ROOM_RATIO: u64 = 8;
 /// The first may take more, so that it fits on a disk of the size that docs/deploy.md advises.
 const FIRST_FREE_ROOM_RATIO: u64 = 2;
+/// The first signing triples the zone, and a share cannot shrink. So until then it takes so many times less.
+const FIRST_SIGNING_RATIO: u64 = 4;
 /// A disk can also run out of inodes. So many are set aside, as empty files.
 const SPARE_FILES: u64 = 256;
 /// They take at most one part in so many of the warden's limit on open files.
 const OPEN_FILES_RATIO: u64 = 16;
 /// An honest replica has two images at most.
 const MAX_IMAGES: usize = 16;
+/// An image holds up to about one part in so many of the size of its segments.
+const IMAGE_RATIO: u64 = 16;
+/// Of a discarded candidate's segments it holds no more than one for so many files that it may open.
+const SEGMENT_FILES_RATIO: u64 = 8;
 
 /// The two folders may lie on different disks, so each has a reserve.
 #[derive(Clone, Copy)]
@@ -68,10 +78,11 @@ impl Disk {
         }
     }
 
-    fn wanted_bytes(self, folder: &Folder, active: u64) -> u64 {
+    /// The least that is of use, and all that it may need.
+    fn wanted_bytes(self, folder: &Folder, active: u64) -> [u64; 2] {
         match self {
-            Self::Data => data_bytes(folder, active),
-            Self::Secrets => SECRETS_BYTES,
+            Self::Data => copy_bytes(folder, active),
+            Self::Secrets => [SECRETS_BYTES; 2],
         }
     }
 }
@@ -218,6 +229,8 @@ struct Hold {
     file: Option<File>,
     /// Empty files, and those of discarded candidates.
     spares: Vec<File>,
+    /// The segments that only those candidates had.
+    segments: Vec<File>,
     /// The most that it has lent since that incarnation took over.
     lent: ReservedSpace,
     /// What was free on the disk just before it was last lent.
@@ -237,6 +250,7 @@ impl Hold {
             active,
             file,
             spares,
+            segments: Vec::new(),
             lent,
             free_before: lent,
             is_lent,
@@ -263,7 +277,7 @@ impl Hold {
     fn room(&self) -> ReservedSpace {
         let bytes = |file: &File| file.metadata().map_or(0, |about| about.blocks() * 512);
         ReservedSpace {
-            bytes: self.file.iter().chain(&self.spares).map(bytes).sum(),
+            bytes: self.file.iter().chain(&self.spares).chain(&self.segments).map(bytes).sum(),
             files: self.spares.len(),
         }
     }
@@ -271,14 +285,18 @@ impl Hold {
     /// Only the lack of the first share is worth a warning.
     fn fit(&mut self, is_first: bool) {
         let Some(active) = self.active else { return };
-        let (dir, wanted) = (self.dir(), self.disk.wanted_bytes(&self.folder, active));
+        let (dir, [least, all]) = (self.dir(), self.disk.wanted_bytes(&self.folder, active));
         let may_shrink = std::mem::take(&mut self.may_shrink);
         if may_shrink {
+            self.segments.clear();
             self.spares.retain(|file| file.metadata().is_ok_and(|about| about.len() == 0));
         }
         let ratio = if is_first { FIRST_FREE_ROOM_RATIO } else { FREE_ROOM_RATIO };
-        let ratio = ratio * self.sharers();
-        match fit(&mut self.file, &dir, wanted, ratio, may_shrink) {
+        let is_signing = active == 1 && is_before_whole_seal(&self.folder, active);
+        let ratio = ratio * self.sharers() * if is_signing { FIRST_SIGNING_RATIO } else { 1 };
+        let fitted = fit(&mut self.file, &dir, all, ratio, may_shrink);
+        match fitted.or_else(|_| fit(&mut self.file, &dir, least, ratio, false)) {
+            Err(_) if is_signing => {}
             Err(error) if is_first && !self.has_warned => {
                 tracing::warn!("{WARNING}: {error:#}");
                 self.has_warned = true;
@@ -287,9 +305,8 @@ impl Hold {
         }
         // Just after a handover, the only free inodes may be those that the new replica needs.
         let free_inodes = free_room(&dir).files as u64;
-        let open_files = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft, _)| soft);
         let count =
-            SPARE_FILES.min(open_files / OPEN_FILES_RATIO).min(free_inodes / FREE_ROOM_RATIO);
+            SPARE_FILES.min(max_open_files() / OPEN_FILES_RATIO).min(free_inodes / FREE_ROOM_RATIO);
         self.add_spares(count as usize);
     }
 
@@ -309,6 +326,7 @@ impl Hold {
         self.lent =
             ReservedSpace { bytes: held.bytes.max(lent.bytes), files: held.files.max(lent.files) };
         (self.active, self.file, self.spares, self.is_lent) = (None, None, Vec::new(), true);
+        self.segments.clear();
     }
 
     fn take_back(&mut self) {
@@ -336,7 +354,29 @@ impl Hold {
                 self.spares.extend(file.filter(|_| fs::remove_file(&path).is_ok()));
             }
         }
+        let mut missing =
+            if self.is_lent { 0 } else { self.lent.bytes.saturating_sub(self.room().bytes) };
+        if missing == 0 || crate::segments::kept::link(&self.folder).is_err() {
+            return;
+        }
+        let most =
+            ((max_open_files() / SEGMENT_FILES_RATIO) as usize).saturating_sub(self.segments.len());
+        let links = fs::read_dir(self.folder.segments_of(number)).into_iter().flatten().flatten();
+        for path in links.take(most).map(|entry| entry.path()) {
+            if missing > 0
+                && let Ok(file) = open(&path, flags, Mode::empty()).map(File::from)
+                && let Some(about) = file.metadata().ok().filter(|it| it.nlink() == 1)
+                && fs::remove_file(&path).is_ok()
+            {
+                missing = missing.saturating_sub(about.len());
+                self.segments.push(file);
+            }
+        }
     }
+}
+
+fn max_open_files() -> u64 {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft, _)| soft)
 }
 
 fn free_room(dir: &Path) -> ReservedSpace {
@@ -349,7 +389,7 @@ fn free_room(dir: &Path) -> ReservedSpace {
 /// Fails if a warden that started now could keep no reserve. Takes hardly any room itself.
 pub(crate) fn check(folder: &Folder, active: u64) -> Result<()> {
     let tried = Disk::ALL.into_iter().try_for_each(|disk| {
-        let (dir, wanted) = (disk.dir(folder), disk.wanted_bytes(folder, active));
+        let (dir, [wanted, _]) = (disk.dir(folder), disk.wanted_bytes(folder, active));
         let file = create(&dir)?;
         ensure_room(&file, &dir, wanted, FIRST_FREE_ROOM_RATIO)?;
         grow(&file, 64 << 10)
@@ -382,10 +422,18 @@ fn fit(
     Ok(())
 }
 
-/// Room for a copy of the zone, and half as much again for the journals of both replicas.
+/// The room that a warm recovery needs.
 pub(crate) fn data_bytes(folder: &Folder, active: u64) -> u64 {
-    let zone = image_bytes(folder, active).max(crate::segments::size_bytes(folder, active));
-    zone.saturating_add(zone / 2 + MIN_BYTES)
+    copy_bytes(folder, active)[0]
+}
+
+/// Room for an image, and for a copy of the zone. Half as much again is for the journals of both replicas.
+fn copy_bytes(folder: &Folder, active: u64) -> [u64; 2] {
+    let (image, segments) =
+        (image_bytes(folder, active), crate::segments::size_bytes(folder, active));
+    [segments / IMAGE_RATIO, segments]
+        .map(|it| it.max(image))
+        .map(|it| it.saturating_add(it / 2 + MIN_BYTES))
 }
 
 /// The size of an incarnation's largest image.
@@ -440,6 +488,54 @@ mod tests {
         hold.lent.bytes = 2 << 20;
         hold.adopt_files_of(2);
         assert!(!image.exists() && hold.room().bytes >= 1 << 20);
+    }
+
+    #[test]
+    fn so_does_the_room_of_the_segments_that_only_it_had() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        let [own, shared] = ["a", "b"].map(|name| folder.segments_of(2).join(name));
+        fs::create_dir_all(folder.segments_of(2)).unwrap();
+        [&own, &shared].iter().for_each(|path| fs::write(path, vec![1; 1 << 20]).unwrap());
+        fs::hard_link(&shared, dir.path().join("another link")).unwrap();
+        let mut hold = Hold::new(Disk::Data, folder, 1);
+        hold.lent.bytes = 4 << 20;
+        hold.adopt_files_of(2);
+        assert!(!own.exists() && shared.exists() && hold.room().bytes == 1 << 20);
+    }
+
+    #[test]
+    fn a_disk_without_room_for_a_copy_of_the_segments_gets_a_reserve_for_an_image() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        fs::create_dir_all(folder.segments_of(1)).unwrap();
+        // The file is sparse, and this site gets one part in 255 of the free room.
+        let bytes = free_room(dir.path()).bytes / 255;
+        File::create(folder.segments_of(1).join("a")).unwrap().set_len(bytes).unwrap();
+        let mut hold = Hold::new(Disk::Data, folder, 255);
+        hold.active = Some(1);
+        hold.fit(true);
+        assert!((bytes / IMAGE_RATIO..bytes).contains(&hold.room().bytes) && !hold.has_warned);
+    }
+
+    #[test]
+    fn the_reserve_leaves_the_first_signing_its_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, log) = (Folder::new(dir.path()), septet_ledger::testing::Log::serving(1, 0));
+        let (data, image) = (folder.data_of(1), folder.data_of(1).join("images/0"));
+        fs::create_dir_all(image.parent().unwrap()).unwrap();
+        // The file is sparse. Its copy needs 6 of the 16 parts of this site's room.
+        let bytes = (free_room(dir.path()).bytes / 255 / 4).saturating_sub(MIN_BYTES * 2 / 3);
+        File::create(image).unwrap().set_len(bytes).unwrap();
+        let mut hold = Hold::new(Disk::Data, folder, 255);
+        hold.active = Some(1);
+        hold.fit(true);
+        assert_eq!((hold.room().bytes, hold.has_warned), (0, false));
+        let seal = septet_ledger::handover::StoredSeal::of(&log.versions.last().unwrap().0);
+        let file = data.join(septet_ledger::handover::SEAL_FILES[0]);
+        fs::write(file, borsh::to_vec(&seal.unwrap()).unwrap()).unwrap();
+        hold.fit(true);
+        assert!(hold.room().bytes > bytes);
     }
 
     #[test]

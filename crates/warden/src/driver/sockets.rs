@@ -1,7 +1,8 @@
 //! Lets one replica at a time serve the site's clients.
 //!
 //! Rule: nothing that one incarnation has held is given to another. It gets UDP sockets of its
-//! own, and TCP connections one by one. So what it does to them ends with it.
+//! own, and TCP connections one by one. So what it does to them ends with it. The one exception is
+//! a connection that it [hands back](septet_server::HandBack), on which its successor only replies.
 
 use super::{Warden, child::Child, release::Release};
 use crate::{
@@ -109,7 +110,15 @@ impl PublicSockets {
         if joined.is_ok() && has_previous {
             old.await_empty();
         }
-        previous.into_iter().for_each(Child::retire);
+        if let Some(previous) = previous {
+            previous.retire();
+            // Before the port changes hands, since it may have sent its UDP sockets along.
+            if let Some((left, porter)) =
+                previous.handed_back.take().zip(child.connections.as_ref())
+            {
+                left.pass_to(porter);
+            }
+        }
         let taken = killing_if_held_up(vec![child.killer()], || listeners.dns.replace(old));
         child.order(&Order::Serve);
         self.holder = taken.is_ok().then_some(number);

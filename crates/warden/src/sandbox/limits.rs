@@ -13,6 +13,7 @@ use nix::{
     },
     unistd::{Uid, getppid, getuid},
 };
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use std::{
     fs,
     num::NonZeroU32,
@@ -24,6 +25,9 @@ use std::{
 const MAX_OPEN_FILES: u64 = 10_000;
 /// The allocator and the threads' stacks reserve about so much address space that they never use.
 const UNUSED_BYTES: u64 = 3 << 29;
+/// The default leaves a quarter of the machine's memory to others, but no more than this. A zone that
+/// nearly fills a larger machine lies in segments, which a successor shares.
+const MAX_SPARED_BYTES: u64 = 2 << 30;
 
 /// Spinning threads slow the warden and its scouts by their number for each core. So a quarter of
 /// the site's threads is at most so many for each core, and at least four cores are counted.
@@ -42,7 +46,8 @@ pub fn limit_scouts_resources(config: &Config) -> Result<()> {
 
 /// As [`limit_resources`], for a mirror.
 pub fn limit_mirrors_resources(config: &MirrorConfig) -> Result<()> {
-    limit(memory_or_default(config.memory_mb, false)?, Threads::of_user()?.for_replica())
+    let memory_bytes = memory_or_default(config.memory_mb, |machine| machine / 4)?;
+    limit(memory_bytes, Threads::of_user()?.for_replica())
 }
 
 fn limit(memory_bytes: u64, threads: u64) -> Result<()> {
@@ -53,12 +58,29 @@ fn limit(memory_bytes: u64, threads: u64) -> Result<()> {
         (Resource::RLIMIT_MEMLOCK, memory_bytes),
         (Resource::RLIMIT_NPROC, threads),
         (Resource::RLIMIT_NOFILE, MAX_OPEN_FILES),
+        // A thread may choose its time slice, and the same call could ask for real time.
+        (Resource::RLIMIT_RTPRIO, 0),
     ];
     limits.into_iter().try_for_each(|(resource, most)| {
         let (soft, _) = getrlimit(resource)?;
         setrlimit(resource, most.min(soft), most.min(soft))
             .with_context(|| format!("cannot lower {resource:?}"))
     })
+}
+
+/// Holds this thread, and all that it starts, to the limits on priority even if it is root's.
+pub(super) fn give_up_priority() -> Result<()> {
+    let mut sets = match capabilities(None) {
+        // It is confined already.
+        Err(rustix::io::Errno::NOSYS) => return Ok(()),
+        sets => sets?,
+    };
+    if sets.permitted.contains(CapabilitySet::SYS_NICE) {
+        sets.permitted -= CapabilitySet::SYS_NICE;
+        sets.effective -= CapabilitySet::SYS_NICE;
+        set_capabilities(None, sets)?;
+    }
+    Ok(())
 }
 
 /// Whether this process may lock so much memory.
@@ -80,13 +102,14 @@ pub fn gap(user: Uid) -> Option<&'static str> {
 /// The most that a replica may take. Recoveries need memory for two replicas, so they fail and raise
 /// alerts long before a growing zone reaches the default.
 pub fn memory_bytes(config: &Config) -> Result<u64> {
-    memory_or_default(config.memory_mb, config.stop_first)
+    let spared = |machine| if config.stop_first { 0 } else { MAX_SPARED_BYTES.min(machine / 4) };
+    memory_or_default(config.memory_mb, spared)
 }
 
-fn memory_or_default(memory_mb: Option<NonZeroU32>, stop_first: bool) -> Result<u64> {
+/// The default is the machine's memory, less what is `spared` of that.
+fn memory_or_default(memory_mb: Option<NonZeroU32>, spared: impl Fn(u64) -> u64) -> Result<u64> {
     let machine = of_cgroup("memory.max").min(sysinfo()?.ram_total());
-    let default = if stop_first { machine } else { machine / 4 * 3 };
-    Ok(memory_mb.map_or(default, |mb| u64::from(mb.get()) * 1_000_000))
+    Ok(memory_mb.map_or(machine - spared(machine), |mb| u64::from(mb.get()) * 1_000_000))
 }
 
 /// The kernel compares a process's limit with the threads of its whole user.

@@ -153,6 +153,7 @@ fn enter(
     listeners: &[RawFd],
     ports: Option<&[u16]>,
 ) -> Result<Vec<Gap>> {
+    limits::give_up_priority().context("cannot give up CAP_SYS_NICE")?;
     let abi = apply_landlock(grants, ports).context("cannot apply Landlock")?;
     let is_filtered =
         syscalls::filter(more_calls, listeners).context("cannot filter system calls")?;

@@ -20,6 +20,8 @@
 //!   and that may be the warden or the kernel's collector.
 //! - `io_uring` and `clone3`, whose arguments no filter can see. On `ENOSYS` the C library falls
 //!   back to `clone`.
+//! - `sched_yield`, which costs its thread the rest of its time slice. Libraries call it while they
+//!   spin before a sleep, and ignore its result. See `journal/yields.md`.
 
 use anyhow::Result;
 use nix::libc::*;
@@ -39,7 +41,7 @@ const WITH_ANY_ARGUMENTS: &[i64] = &[
     SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_msync, SYS_mincore, SYS_mbind,
     SYS_get_mempolicy, SYS_membarrier, SYS_mlock,
     // Threads and signal handlers.
-    SYS_futex, SYS_set_robust_list, SYS_set_tid_address, SYS_rseq, SYS_sched_yield, SYS_exit,
+    SYS_futex, SYS_set_robust_list, SYS_set_tid_address, SYS_rseq, SYS_exit,
     SYS_exit_group, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigpending,
     SYS_rt_sigsuspend, SYS_rt_sigtimedwait, SYS_sigaltstack, SYS_restart_syscall,
     // Questions about itself and the machine.
@@ -106,6 +108,7 @@ fn with_some_arguments(listeners: &[RawFd]) -> Vec<(i64, Vec<Test>)> {
         // Zero stands for the calling thread.
         (SYS_setpriority, vec![(0, Eq, PRIO_PROCESS as c_int), (1, Eq, 0)]),
         (SYS_sched_setaffinity, vec![(0, Eq, 0)]),
+        (SYS_sched_setattr, vec![(0, Eq, 0)]),
         // From there on, advice takes pages away from the whole machine.
         (SYS_madvise, vec![(2, Lt, MADV_HWPOISON)]),
         (SYS_renameat2, vec![(4, MaskedEq(!u64::from(RENAME_NOREPLACE)), 0)]),

@@ -46,12 +46,13 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    /// The `process` of `incarnation` may also take over the segments of its `sources`.
+    /// The `process` of `incarnation` may also take over the segments of its `sources`, and if it
+    /// `may_adopt`, those of any later incarnation.
     pub fn start(
         channel: UnixStream,
         folder: &Folder,
         incarnation: u64,
-        sources: &[u64],
+        (sources, may_adopt): (&[u64], bool),
         process: u32,
     ) -> io::Result<Self> {
         let links = Links {
@@ -60,6 +61,7 @@ impl Keeper {
             own: folder.segments_of(incarnation),
             data: folder.data_of(incarnation),
             sources: sources.iter().map(|source| folder.segments_of(*source)).collect(),
+            may_adopt,
             process,
             in_use: Mutex::default(),
         };
@@ -93,6 +95,7 @@ struct Links {
     own: PathBuf,
     data: PathBuf,
     sources: Vec<PathBuf>,
+    may_adopt: bool,
     process: u32,
     /// The segments that the process has written or opened, and has not removed.
     in_use: Mutex<BTreeSet<u64>>,
@@ -166,7 +169,12 @@ impl Links {
     fn open(&self, name: u64) -> io::Result<File> {
         let (path, flags) =
             (self.path(name), OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC);
-        let sources = self.sources.iter().cloned().chain(kept::folders(&self.folder));
+        let is_later = |links: &fs::DirEntry| {
+            let number = links.file_name().to_string_lossy().parse();
+            self.may_adopt && number.is_ok_and(|it: u64| it > self.incarnation)
+        };
+        let later = entries(&self.folder.segments_dir()).filter(is_later).map(|it| it.path());
+        let sources = self.sources.iter().cloned().chain(kept::folders(&self.folder)).chain(later);
         let mut others = sources.map(|source| source.join(segment_file_name(name)));
         if !path.try_exists()?
             && let Some(other) = others.find(|other| other.exists())

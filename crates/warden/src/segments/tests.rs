@@ -15,7 +15,8 @@ impl Replica {
     fn new(folder: &Folder, number: u64, sources: &[u64]) -> Self {
         fs::create_dir_all(folder.data_of(number)).unwrap();
         let (channel, wardens) = UnixStream::pair().unwrap();
-        let keeper = Keeper::start(wardens, folder, number, sources, std::process::id()).unwrap();
+        let keeper =
+            Keeper::start(wardens, folder, number, (sources, false), std::process::id()).unwrap();
         Self { channel, keeper }
     }
 

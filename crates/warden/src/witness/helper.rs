@@ -171,6 +171,7 @@ pub fn run_helper(path: PathBuf, site: Folder, is_trial: bool) -> Result<()> {
 fn serve(place: &Place, mut input: impl Read, mut output: impl Write) -> Result<()> {
     // The witness must work even if the site's own disk has failed.
     let _owner = files::AsOwner::of(place.site.path());
+    septet_server::set_thread_urgent(true);
     let mut send = |bytes: &[u8]| output.write_all(bytes).and_then(|()| output.flush());
     send(&[0])?;
     while let Ok(request) = Request::deserialize_reader(&mut input) {

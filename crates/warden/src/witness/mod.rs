@@ -109,6 +109,7 @@ impl Witness {
         let witness = Self(Arc::new(Mutex::new(State { record, flaw, ..State::default() })));
         let shared = Arc::downgrade(&witness.0);
         let writer = thread::spawn(move || {
+            septet_server::set_thread_urgent(true);
             let (mut is_flushed, mut is_judged) = (false, false);
             while let Some(witness) = shared.upgrade().map(Self).filter(|it| !it.state().is_ending)
             {

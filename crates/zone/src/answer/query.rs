@@ -185,8 +185,8 @@ impl<'a> Query<'a> {
         self.ask.as_ref()
     }
 
-    /// A message of under 300 bytes that gets the same reply, if that is only a code with options.
-    pub fn stub(&self) -> Vec<u8> {
+    /// Writes a message of under 300 bytes that gets the same reply, if that is only a code with options.
+    pub fn stub(&self, write: impl FnMut(&[u8])) {
         let (questions, additionals) = (!self.question.is_empty(), self.edns.is_some());
         let header = [self.id, self.flags, questions.into(), 0, 0, additionals.into()];
         let opt = self.edns.map(|Edns { udp_bytes, version, dnssec_ok, .. }| {
@@ -194,7 +194,9 @@ impl<'a> Query<'a> {
             [0, 0, 41, high, low, 0, version, u8::from(dnssec_ok) << 7, 0, 0, 0]
         });
         let opt = opt.as_ref().map_or(&[][..], |opt| opt);
-        [header.map(u16::to_be_bytes).as_flattened(), self.question, opt].concat()
+        [header.map(u16::to_be_bytes).as_flattened(), self.question, opt]
+            .into_iter()
+            .for_each(write)
     }
 
     pub(crate) fn flags(&self) -> u16 {

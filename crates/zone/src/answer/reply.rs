@@ -134,6 +134,19 @@ impl<'a> Reply<'a> {
         self.rcode = rcode;
     }
 
+    /// Answers with a TXT record of class CH, whose one string is `text`, or its first 255 bytes.
+    pub fn answer_in_chaos(&mut self, text: &[u8]) {
+        let text = &text[..text.len().min(u8::MAX.into())];
+        self.set_authoritative(OptRcode::NOERROR);
+        self.wire.class = domain::base::iana::Class::CH;
+        self.wire.put_pointer(HEADER_BYTES);
+        self.wire.put_fields(domain::base::Rtype::TXT, 0, |wire| {
+            wire.put(&[text.len() as u8]);
+            wire.put(text);
+        });
+        self.count(Section::Answer);
+    }
+
     /// Adds an Extended DNS Error (RFC 8914), if the query has EDNS. Long text is cut short.
     ///
     /// Call it before answering where possible: afterwards, a full reply has to be truncated.

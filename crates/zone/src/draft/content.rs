@@ -79,6 +79,8 @@ pub(super) fn changed_facts(
     old: Option<&[u8]>,
     new: Option<&[u8]>,
 ) -> impl Iterator<Item = Fact> + use<> {
+    // As in a renewal, equal bytes change no fact.
+    let [old, new] = if old == new { [None; 2] } else { [old, new] };
     let [before, after] = [old, new].map(|value| value.map(Leaf::new));
     let records = match (before, after) {
         (Some(apex), _) if apex.rrset(Rtype::SOA).is_some() => {

@@ -37,7 +37,7 @@ impl Draft {
         for node in &nodes {
             self.edit(key_of(&node.name), None);
             if !parent(node.name.as_slice()).is_some_and(is_affected) {
-                self.remove_from_ancestors(&node.name);
+                self.remove_from_ancestors(node.name.as_slice());
             }
         }
         for mut node in nodes.into_iter().filter(|node| !is_bare(node)) {
@@ -46,7 +46,7 @@ impl Draft {
                 continue;
             }
             node.children = 0;
-            self.add_to_ancestors(&node.name);
+            self.add_to_ancestors(node.name.as_slice());
             self.edit(key_of(&node.name), Some(node.to_vec()));
             mended.kept.push(node.name);
         }
@@ -61,7 +61,7 @@ impl Draft {
             for name in parents.filter(|name| name.len() > self.origin.len()) {
                 *children.entry(name).or_insert(0) += 1;
             }
-            children
+            Vec::from_iter(children.into_iter().map(|(name, count)| (name.to_vec(), count)))
         });
         let mut children = BTreeMap::new();
         for (name, count) in parts.into_iter().flatten() {
@@ -70,7 +70,7 @@ impl Draft {
         children.retain(|name, count| {
             self.leaf(name).is_none_or(|leaf| leaf.is_delegation() || leaf.children() != *count)
         });
-        children.into_keys().map(Bytes::copy_from_slice).collect()
+        children.into_keys().map(Bytes::from).collect()
     }
 }
 

@@ -9,11 +9,13 @@
 //! are carried over later, from the signed version before, by [`Unsigned::signed`].
 
 mod content;
+mod edits;
 mod keys;
 mod legacy;
+mod links;
 mod unsigned;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::mem;
 
 use bytes::Bytes;
@@ -24,15 +26,22 @@ pub(crate) use self::content::{
     SERIAL_FROM_END_BYTES, change_serial, is_address, lower_case, node_with, records_in, soa_serial,
 };
 use self::content::{records_of, unsigned_node};
+use self::edits::Edits;
+pub use self::edits::Replacement;
 pub use self::keys::CLUSTER_KEY_PREFIX;
 pub use self::legacy::Mended;
+pub use self::links::is_in_pool;
+use self::links::{Change, in_parts};
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
-use crate::leaf::{Signer, edit};
+use crate::leaf::Signer;
 use crate::seal::SEAL_LABEL;
-use crate::trie::{Changes, Key, Overlay, Trie};
+use crate::trie::{Changes, FastKey, Key, Overlay, PREFETCH_KEYS, Trie};
 use crate::undelegated::{self, Attached};
 use crate::{KeyId, Leaf, Name, Node, Owner, Record, Validity, ZoneKey, names, nsec3};
+
+/// A pass over the whole zone unpacks so many at a time, on each core.
+const PART_LEAVES: usize = 8192;
 
 /// All that a registrar controls at one zone cut.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,10 +92,10 @@ pub struct Draft {
     signing_keys: Vec<KeyId>,
     /// The content as of the last `finish`.
     finished: Overlay,
-    /// The leaves that now differ from `finished`, with their links not yet mended.
-    edited: Changes,
+    /// With their links not yet mended.
+    edited: Edits,
     /// The leaves whose signatures are all to be made anew.
-    renewed: BTreeSet<Key>,
+    renewed: BTreeSet<FastKey>,
     /// A finished version has changed the zone since the serial rose. Its owner keeps this up to date.
     pub has_pending_changes: bool,
 }
@@ -102,7 +111,7 @@ impl Draft {
             apex,
             signing_keys: Vec::new(),
             finished,
-            edited: Changes::new(),
+            edited: Edits::default(),
             renewed: BTreeSet::new(),
             has_pending_changes: false,
         }
@@ -116,28 +125,37 @@ impl Draft {
     /// The leaf of a name in wire form and lower case, with all edits so far. Whatever signatures
     /// it has mean nothing.
     pub fn leaf(&self, name: &[u8]) -> Option<Leaf<'_>> {
-        self.value(&nsec3::hash(name)).map(Leaf::new)
+        self.value(&self.key_of(name)).map(Leaf::new)
     }
 
     /// Whether some name has this hash, with all edits so far.
     pub fn has_hash(&self, hash: &Key) -> bool {
-        self.value(hash).is_some()
+        self.edited.get(hash).map_or_else(|| self.finished.contains(hash), |it| it.new.is_some())
     }
 
     /// The delegations that the edits so far have made the owner name of an NSEC3 record.
     pub fn new_collisions(&self) -> BTreeSet<Vec<u8>> {
         let origin = self.origin.as_slice();
-        let mut found = BTreeSet::new();
-        for (key, leaf) in self.edited.iter().filter_map(|(key, it)| Some((key, it.as_ref()?))) {
-            let taken = names::hash_taken_by(Leaf::new(leaf), origin);
-            found.extend(
-                taken.filter(|it| self.has_hash(it)).map(|it| names::look_alike(&it, origin)),
-            );
-            if self.finished.get(key).is_none() {
-                let name = names::look_alike(key, origin);
-                found.extend(self.leaf(&name).is_some_and(|it| it.is_delegation()).then_some(name));
-            }
+        let (mut found, mut added) = (BTreeSet::new(), Vec::new());
+        for (leaf, key, edit) in self.edited.leaves() {
+            let taken = names::hash_taken_by(leaf, origin).filter(|it| self.has_hash(it));
+            found.extend(taken.map(|it| names::look_alike(&it, origin)));
+            added.extend(edit.old.is_none().then_some(*key));
         }
+        let collisions = in_parts(&added, |added| {
+            let mut found = Vec::new();
+            for keys in added.chunks(PREFETCH_KEYS) {
+                let names = Vec::from_iter(keys.iter().map(|key| names::look_alike(key, origin)));
+                let hashes = Vec::from_iter(names.iter().map(|name| nsec3::hash(name)));
+                self.finished.prefetch_values(&hashes);
+                let is_cut = |key| self.value(key).is_some_and(|it| Leaf::new(it).is_delegation());
+                found.extend(
+                    names.into_iter().zip(&hashes).filter(|it| is_cut(it.1)).map(|it| it.0),
+                );
+            }
+            found
+        });
+        found.extend(collisions.into_iter().flatten());
         found
     }
 
@@ -153,28 +171,44 @@ impl Draft {
 
     /// Every leaf, with all edits so far, in no particular order.
     pub fn leaves(&self) -> impl Iterator<Item = Leaf<'_>> {
-        let kept =
-            self.finished.iter_from(&[0; 20]).filter(|(key, _)| !self.edited.contains_key(*key));
-        let edited = self.edited.values().flatten().map(|value| &value[..]);
-        kept.map(|(_, value)| value).chain(edited).map(Leaf::new)
+        let kept = self.finished.iter_from(&[0; 20]).filter(|it| !self.edited.changes(it.0));
+        kept.map(|(_, value)| Leaf::new(value)).chain(self.edited.leaves().map(|it| it.0))
     }
 
-    /// Has `read` go through [the leaves](Self::leaves) in parts, on all cores. Gives each part's result,
-    /// in the order of the leaves.
-    pub fn read_in_parts<'a, T: Send>(
-        &'a self,
-        read: impl Fn(&mut dyn Iterator<Item = Leaf<'a>>) -> T + Sync,
+    /// Has `read` go through [the leaves](Self::leaves) in parts, on all cores, and keeps no copy of
+    /// them. Gives each part's result, in the order of the leaves.
+    pub fn read_in_parts<T: Send>(
+        &self,
+        read: impl for<'a> Fn(&mut dyn Iterator<Item = Leaf<'a>>) -> T + Sync,
     ) -> Vec<T> {
-        let part = |first: u8| {
-            let mut from = Key::default();
-            from[0] = first;
-            let all = self.finished.iter_from(&from).take_while(|(key, _)| key[0] == first);
-            let kept = all.filter(|(key, _)| !self.edited.contains_key(*key));
-            read(&mut kept.map(|(_, value)| Leaf::new(value)))
+        let part = |prefix| {
+            let kept = self.finished.scan(prefix).filter(|(key, _)| !self.edited.changes(key));
+            read(&mut Vec::from_iter(kept).iter().map(|(_, value)| Leaf::new(value)))
         };
-        let mut parts: Vec<T> = (0..=u8::MAX).into_par_iter().map(part).collect();
-        parts.push(read(&mut self.edited.values().flatten().map(|value| Leaf::new(value))));
+        let mut parts: Vec<T> =
+            self.finished.parts(PART_LEAVES).into_par_iter().map(part).collect();
+        parts.push(read(&mut self.edited.leaves().map(|it| it.0)));
         parts
+    }
+
+    /// Copies of the leaves that are wanted, which should be few.
+    pub fn leaves_where(&self, is_wanted: impl Fn(&Leaf) -> bool + Sync) -> Vec<Vec<u8>> {
+        let copy = |leaf: Leaf| leaf.bytes().to_vec();
+        let parts = self.read_in_parts(|all| Vec::from_iter(all.filter(&is_wanted).map(copy)));
+        parts.into_iter().flatten().collect()
+    }
+
+    /// Those of `hosts` that a delegation has among its name servers.
+    pub fn used_servers<'a>(&self, hosts: &HashSet<&'a [u8]>) -> BTreeSet<&'a [u8]> {
+        if hosts.is_empty() {
+            return BTreeSet::new();
+        }
+        let parts = self.read_in_parts(|leaves| {
+            let rrsets = leaves.filter(Leaf::is_delegation).filter_map(|it| it.rrset(Rtype::NS));
+            let servers = rrsets.flat_map(|it| it.rdatas());
+            BTreeSet::from_iter(servers.filter_map(|it| hosts.get(it).copied()))
+        });
+        parts.into_iter().flatten().collect()
     }
 
     /// Takes out the entries that [`undelegated::attach`] has added to an import.
@@ -200,8 +234,7 @@ impl Draft {
     /// The leaf whose NSEC3 link changes if the lower-case `name` comes or goes, as of the last
     /// finished version: its owner, and the bytes of its RDATA and of its glue's names.
     pub fn neighbour(&self, name: &[u8]) -> (Owner, usize) {
-        let found = self.finished.before(&nsec3::hash(name)).or_else(|| self.finished.last());
-        let leaf = Leaf::new(found.expect("a zone has an apex").1);
+        let leaf = Leaf::new(links::predecessor(&self.finished, &nsec3::hash(name)).1);
         let rdatas = leaf.rrsets().flat_map(|rrset| rrset.rdatas()).map(<[u8]>::len);
         let glue = leaf.glue().map(|glue| glue.name.len() + glue.rdata.len());
         (leaf.owner(), rdatas.chain(glue).sum())
@@ -238,16 +271,7 @@ impl Draft {
     /// The caller has checked that [`find`](Self::find) gives this very cut, or [`Place::Absent`]
     /// for a name in the zone, and that the records are what [`Delegation`] says, NS among them.
     pub fn set_delegation(&mut self, cut: &Name, delegation: Option<Delegation>) {
-        let cut = lower_case(cut);
-        let key = key_of(&cut);
-        let existed = self.value(&key).is_some();
-        let node = delegation.map(|new| node_with(cut.clone(), new.owner, new.records));
-        match (existed, node.is_some()) {
-            (false, true) => self.add_to_ancestors(&cut),
-            (true, false) => self.remove_from_ancestors(&cut),
-            _ => {}
-        }
-        self.edit(key, node.as_ref().map(Node::to_vec));
+        self.replace(self.prepare(cut, delegation));
     }
 
     /// Replaces all records at a name of the registry's own. An SOA keeps the zone's serial.
@@ -264,8 +288,8 @@ impl Draft {
         }
         let stays = node.children > 0 || !is_bare(&node);
         match (old.is_some(), stays) {
-            (false, true) => self.add_to_ancestors(&name),
-            (true, false) => self.remove_from_ancestors(&name),
+            (false, true) => self.add_to_ancestors(name.as_slice()),
+            (true, false) => self.remove_from_ancestors(name.as_slice()),
             _ => {}
         }
         self.edit(key, stays.then(|| node.to_vec()));
@@ -283,9 +307,9 @@ impl Draft {
     ///
     /// Leaves added since the last `finish` are not counted: they are signed in any case.
     pub fn renew(&mut self, from: &Key, until: Option<&Key>, max_leaves: usize) -> Option<Key> {
-        let keys = self.finished.iter_from(from).map(|(key, _)| *key);
+        let keys = self.finished.keys_from(from);
         let mut keys = keys.take_while(|key| until.is_none_or(|until| key < until));
-        self.renewed.extend(keys.by_ref().take(max_leaves));
+        self.renewed.append(&mut keys.by_ref().take(max_leaves).map(FastKey).collect());
         keys.next()
     }
 
@@ -294,13 +318,13 @@ impl Draft {
     pub fn renew_apex(&mut self) {
         let below_apex = |label: &[u8]| nsec3::hash(&[label, self.origin.as_slice()].concat());
         let mut keys = vec![self.apex, below_apex(SEAL_LABEL)];
-        keys.push(self.predecessor(&below_apex(b"\x01*")));
+        keys.push(*links::predecessor(&self.finished, &below_apex(b"\x01*")).0);
         let servers = self.apex_node().rrset(Rtype::NS).map(|ns| ns.rdatas.clone());
         for server in servers.into_iter().flatten().flat_map(Name::from_octets) {
             keys.extend(server.iter_suffixes().map(|name| key_of(&name)));
         }
         keys.retain(|key| self.finished.get(key).is_some());
-        self.renewed.extend(keys);
+        self.renewed.extend(keys.into_iter().map(FastKey));
     }
 
     /// Whether [`finish`](Self::finish) would change the zone. Edits that cancel out do not.
@@ -325,33 +349,45 @@ impl Draft {
         if bump_serial && self.is_changed() {
             self.advance_serial(1);
         }
-        let before = self.finished.clone();
-        self.write_edits();
-        let mut changes = self.finished.commit(height);
-        let renewed = mem::take(&mut self.renewed);
-        for key in &renewed {
-            changes.entry(*key).or_insert_with(|| before.get(key).map(Bytes::copy_from_slice));
-        }
-
         let (soa_ttl, soa_rdata) = self.soa();
         let nsec3_ttl = nsec3::negative_ttl(soa_ttl, soa_rdata);
         let signing = Signing { signer: Signer::new(self.origin.clone(), key), nsec3_ttl };
-        let mut unsigned = Unsigned::new(validity);
-        let keys = Vec::from_iter(changes.keys().copied());
-        for (at, (key, new)) in changes.into_iter().enumerate() {
-            before.prefetch_from(&keys, at);
-            let old = before.get(&key);
-            unsigned.touch(content::changed_facts(key, old, new.as_deref()));
-            let still_signed = old.filter(|_| !renewed.contains(&key));
-            unsigned.push(key, new, still_signed.map(Leaf::new), &signing);
-        }
-        unsigned.by(&self.signing_keys)
+        let changes = self.take_changes();
+        let renewed = Vec::from_iter(mem::take(&mut self.renewed));
+        let is_unchanged =
+            |key: &&FastKey| changes.binary_search_by_key(*key, |it| it.key).is_err();
+        let only_renewed = Vec::from_iter(renewed.iter().filter(is_unchanged).map(|it| it.0));
+        let only_renewed = in_parts(&only_renewed, |keys| links::unchanged(&self.finished, keys));
+        let committed = Vec::from_iter(changes.iter().map(|it| (it.key.0, it.new.clone())));
+        self.finished.commit_sorted(height, &committed);
+
+        let mut leaves = changes;
+        leaves.extend(only_renewed.into_iter().flatten());
+        leaves.sort_by_key(|it| it.key);
+        let parts = in_parts(&leaves, |leaves| {
+            let mut part = Unsigned::new(validity);
+            for Change { key, old, new } in leaves {
+                part.touch(content::changed_facts(key.0, old.as_deref(), new.as_deref()));
+                let still_signed = old.as_deref().filter(|_| renewed.binary_search(key).is_err());
+                part.push(key.0, new.clone(), still_signed.map(Leaf::new), &signing);
+            }
+            part
+        });
+        Unsigned::join(parts).by(&self.signing_keys)
     }
 
     /// All edits, for a zone that is not signed yet.
     pub fn into_unsigned_changes(mut self) -> Changes {
-        self.write_edits();
-        self.finished.commit(0)
+        self.take_changes().into_iter().map(|it| (it.key.0, it.new)).collect()
+    }
+
+    /// The net change since the last `finish` in the order of the keys, with the chain mended.
+    fn take_changes(&mut self) -> Vec<Change> {
+        let mut changes = links::mended(&self.finished, mem::take(&mut self.edited).into_sorted());
+        let attached = self.finished.take_open();
+        changes.extend(attached.map(|(key, new)| Change { key: FastKey(key), old: None, new }));
+        changes.sort_by_key(|it| it.key);
+        changes
     }
 
     /// Takes `signed`, the zone as of `height`, as the new base, and frees the edits up to there.
@@ -359,85 +395,12 @@ impl Draft {
         self.finished.rebase(signed, height);
     }
 
-    /// Moves the edits into `finished`, and mends the chain.
-    fn write_edits(&mut self) {
-        let (mut came_or_went, keys) = (Vec::new(), Vec::from_iter(self.edited.keys().copied()));
-        for (at, (key, new)) in mem::take(&mut self.edited).into_iter().enumerate() {
-            self.finished.prefetch_from(&keys, at);
-            if self.finished.get(&key).is_some() != new.is_some() {
-                came_or_went.push(key);
-            }
-            self.finished.put(key, new);
-        }
-        let neighbours: Vec<Key> = came_or_went.iter().map(|key| self.predecessor(key)).collect();
-        for key in came_or_went.into_iter().chain(neighbours) {
-            let Some(value) = self.finished.get(&key) else { continue };
-            let next = self.successor(&key);
-            if Leaf::new(value).next() != next {
-                let mut value = value.to_vec();
-                edit::set_next(&mut value, &next);
-                self.finished.put(key, Some(value.into()));
-            }
-        }
-    }
-
-    fn predecessor(&self, key: &Key) -> Key {
-        self.finished.before(key).or_else(|| self.finished.last()).map_or(*key, |(key, _)| *key)
-    }
-
-    fn successor(&self, key: &Key) -> Key {
-        let after = self.finished.iter_from(key).find(|(other, _)| *other != key);
-        after.or_else(|| self.finished.iter_from(&[0; 20]).next()).map_or(*key, |(key, _)| *key)
-    }
-
-    fn add_to_ancestors(&mut self, name: &Name) {
-        for ancestor in name.iter_suffixes().skip(1) {
-            let key = key_of(&ancestor);
-            let found = self.value(&key);
-            let existed = found.is_some();
-            let mut value = found.map_or_else(|| Node::new(ancestor).to_vec(), <[u8]>::to_vec);
-            let children = Leaf::new(&value).children() + 1;
-            edit::set_children(&mut value, children);
-            self.edit(key, Some(value));
-            if existed {
-                break;
-            }
-        }
-    }
-
-    fn remove_from_ancestors(&mut self, name: &Name) {
-        for ancestor in name.iter_suffixes().skip(1) {
-            let key = key_of(&ancestor);
-            // Nothing counts a leaf that has lain below a delegation: see `mend`.
-            let Some(mut value) = self.value(&key).map(<[u8]>::to_vec) else { break };
-            let leaf = Leaf::new(&value);
-            let Some(children) = leaf.children().checked_sub(1) else { break };
-            let stays = children > 0 || !leaf.is_empty_non_terminal();
-            edit::set_children(&mut value, children);
-            self.edit(key, stays.then_some(value));
-            if stays {
-                break;
-            }
-        }
-    }
-
-    fn edit(&mut self, key: Key, mut new: Option<Vec<u8>>) {
-        let is_same = match (self.finished.get(&key).map(Leaf::new), &mut new) {
-            (Some(old), Some(new)) => {
-                edit::set_next(new, &old.next());
-                let new = Leaf::new(new);
-                old.children() == new.children() && old.has_records_of(&new)
-            }
-            (old, new) => old.is_none() && new.is_none(),
-        };
-        match is_same {
-            true => self.edited.remove(&key),
-            false => self.edited.insert(key, new.map(Bytes::from)),
-        };
-    }
-
     fn value(&self, key: &Key) -> Option<&[u8]> {
-        self.edited.get(key).map_or_else(|| self.finished.get(key), Option::as_deref)
+        self.edited.get(key).map_or_else(|| self.finished.get(key), |it| it.new.as_deref())
+    }
+
+    fn key_of(&self, name: &[u8]) -> Key {
+        if name == self.origin.as_slice() { self.apex } else { nsec3::hash(name) }
     }
 
     fn node(&self, key: &Key) -> Option<Node> {

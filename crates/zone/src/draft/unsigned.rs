@@ -1,5 +1,6 @@
 //! One version's change to the zone, between execution and signing.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -61,13 +62,16 @@ impl Unsigned {
         assert_eq!(signatures.len(), self.messages.len(), "one signature for each message");
         let sign = |waiting: &Waiting| {
             let value = waiting.value.as_ref()?;
-            let old = previous.read(&waiting.key);
-            let old = old.as_deref().map(Leaf::new);
+            let old = LazyCell::new(|| previous.read(&waiting.key));
+            let old = || old.as_deref().map(Leaf::new);
             let signature =
                 |rtype| match waiting.messages.clone().find(|at| self.covered[*at] == rtype) {
                     Some(at) => Some(self.of_rrset(at, signatures)),
-                    None if rtype == Rtype::NSEC3 => old?.nsec3_signature().map(Signatures::owned),
-                    None => old?.rrset(rtype)?.signature().map(Signatures::owned),
+                    None if rtype == Rtype::NSEC3 => {
+                        old()?.nsec3_signature().map(Signatures::owned)
+                    }
+                    None if rtype == Rtype::NS && Leaf::new(value).is_delegation() => None,
+                    None => old()?.rrset(rtype)?.signature().map(Signatures::owned),
                 };
             Some(edit::with_signatures(value, signature))
         };
@@ -106,6 +110,23 @@ impl Unsigned {
     pub(super) fn new(validity: Validity) -> Unsigned {
         let (keys, leaves, messages, covered, touched) = Default::default();
         Unsigned { validity, keys, leaves, messages, covered, touched }
+    }
+
+    /// One of all `parts`, of which there is at least one. They are in order, and are for one key.
+    pub(super) fn join(parts: Vec<Unsigned>) -> Unsigned {
+        let append = |mut all: Unsigned, part: Unsigned| {
+            let shift = |range: Range<usize>| {
+                all.messages.len() + range.start..all.messages.len() + range.end
+            };
+            all.leaves.extend(
+                part.leaves.into_iter().map(|it| Waiting { messages: shift(it.messages), ..it }),
+            );
+            all.messages.extend(part.messages);
+            all.covered.extend(part.covered);
+            all.touched.extend(part.touched);
+            all
+        };
+        parts.into_iter().reduce(append).expect("there is a part")
     }
 
     pub(super) fn touch(&mut self, facts: impl Iterator<Item = Fact>) {

@@ -17,10 +17,10 @@ use sha1::{Digest, Sha1};
 
 use super::notes::{lacks_glue, servers};
 use super::scan::Tokens;
-use super::{Fault, Reason, labels, rdata};
-use crate::answer::is_within;
+use super::{Fault, Reason, rdata};
 use crate::frame::Incomplete;
-use crate::{Leaf, nsec3};
+use crate::names::{labels, suffixes};
+use crate::{Draft, Leaf, nsec3};
 
 /// A zone has two chains while its signer changes parameters.
 const MAX_CHAINS: usize = 4;
@@ -63,7 +63,8 @@ impl Hashing {
 /// What the records that the import drops say about the others.
 #[derive(Default)]
 pub(super) struct Chain {
-    hashings: BTreeSet<Hashing>,
+    /// Each with the first line that has it.
+    hashings: BTreeMap<Hashing, u64>,
     /// The NSEC and NSEC3 records, by the names that they speak of.
     links: Vec<RrsetId>,
     /// The same by their own names, with their lines.
@@ -75,12 +76,15 @@ pub(super) struct Chain {
     others: BTreeSet<(Vec<u8>, Rtype)>,
     /// By key tag, how long its last signature was in Base64.
     signature_lengths: BTreeMap<u16, usize>,
+    /// The key tag, the length and the line of each key's first signature.
+    first_signatures: Vec<(u16, usize, u64)>,
     /// The line of the last signature that was as long as the one before by the same key.
     pub whole_signature_line: u64,
     unreadable: Option<Fault>,
     /// How many links list the type RRSIG.
     links_of_signed_names: usize,
     pub has_opt_out: bool,
+    has_kept_records: bool,
     /// Whether a record that is kept stands after a link. If not, a cut takes the chain first.
     pub is_among_records: bool,
 }
@@ -102,7 +106,35 @@ impl Chain {
     }
 
     pub fn take_kept_record(&mut self) {
+        self.has_kept_records = true;
         self.is_among_records |= !self.links.is_empty();
+    }
+
+    /// Adds that of the file's next piece.
+    pub fn append(&mut self, later: Self) {
+        self.is_among_records |=
+            later.is_among_records || later.has_kept_records && !self.links.is_empty();
+        let first = later.first_signatures.iter();
+        let whole =
+            first.filter(|(tag, length, _)| self.signature_lengths.get(tag) == Some(length));
+        let latest = self.whole_signature_line.max(later.whole_signature_line);
+        self.whole_signature_line = whole.map(|(.., line)| *line).fold(latest, u64::max);
+        self.signature_lengths.extend(later.signature_lengths);
+        later.unreadable.into_iter().for_each(|it| it.keep_if_first(&mut self.unreadable));
+        let mut hashings = Vec::from_iter(later.hashings);
+        hashings.sort_by_key(|(_, line)| *line);
+        for (hashing, line) in hashings {
+            if let Err(why) = self.take_hashing(hashing, line) {
+                gap(why.to_string(), line).keep_if_first(&mut self.unreadable);
+            }
+        }
+        self.links.extend(later.links);
+        self.link_owners.extend(later.link_owners);
+        self.promised.extend(later.promised);
+        self.signed.extend(later.signed);
+        self.others.extend(later.others);
+        self.links_of_signed_names += later.links_of_signed_names;
+        self.has_opt_out |= later.has_opt_out;
     }
 
     /// Whether the record on `line` is a part of a signature or a link, which may be the first.
@@ -127,8 +159,10 @@ impl Chain {
             let rest = std::iter::from_fn(|| data.take().ok());
             let length =
                 rest.skip(SIGNATURE_FIELD - KEY_TAG_FIELD - 1).map(|it| it.text.len()).sum();
-            if self.signature_lengths.insert(key_tag, length) == Some(length) {
-                self.whole_signature_line = line;
+            match self.signature_lengths.insert(key_tag, length) {
+                None => self.first_signatures.push((key_tag, length, line)),
+                Some(before) if before == length => self.whole_signature_line = line,
+                Some(_) => {}
             }
             covered
         };
@@ -170,10 +204,15 @@ impl Chain {
             Hashing { salt: record.salt().as_slice().into(), iterations: record.iterations() }
         };
         self.link_owners.push((RrsetId::new(&name_hash, rtype), line));
-        if hashing.iterations > MAX_ITERATIONS || self.hashings.len() > MAX_CHAINS {
+        self.take_hashing(hashing, line)
+    }
+
+    fn take_hashing(&mut self, hashing: Hashing, line: u64) -> Result<(), Reason> {
+        let has_room = self.hashings.len() < MAX_CHAINS || self.hashings.contains_key(&hashing);
+        if hashing.iterations > MAX_ITERATIONS || !has_room {
             return Err(Reason::syntax("its NSEC3 records have too many iterations or salts"));
         }
-        self.hashings.insert(hashing);
+        self.hashings.entry(hashing).or_insert(line);
         Ok(())
     }
 
@@ -183,10 +222,10 @@ impl Chain {
         !self.signed.is_empty() || self.links_of_signed_names > 1
     }
 
-    /// Judges a signed file, whose other records have made `leaves`. `open_entry` is the line of
+    /// Judges a signed file, whose other records have made `zone`. `open_entry` is the line of
     /// its last record, if the file ends in that record with no line end. Tells whether RRsets were
     /// added after the signing.
-    pub fn check(mut self, leaves: &[&[u8]], open_entry: Option<u64>) -> Result<bool, Fault> {
+    pub fn check(mut self, zone: &Draft, open_entry: Option<u64>) -> Result<bool, Fault> {
         if let Some(line) = open_entry.filter(|line| *line != self.whole_signature_line) {
             return Err(gap("it is signed, and has no newline after its last record".into(), line));
         }
@@ -194,19 +233,26 @@ impl Chain {
         if self.links.is_empty() {
             return Err(gap("it has RRSIG records, and no NSEC or NSEC3 chain".into(), 1));
         }
-        self.check_promises(leaves)?;
-        if self.signed.is_empty() { Ok(true) } else { self.check_signatures(leaves) }
+        self.check_promises(zone)?;
+        if self.signed.is_empty() { Ok(true) } else { self.check_signatures(zone) }
     }
 
-    fn check_promises(&mut self, leaves: &[&[u8]]) -> Result<(), Fault> {
+    fn check_promises(&mut self, zone: &Draft) -> Result<(), Fault> {
         let mut present = std::mem::take(&mut self.links);
-        for hashing in &self.hashings {
+        self.promised.par_sort_unstable();
+        // With opt-out, few of the zone's RRsets are.
+        let is_promised = |id: &RrsetId| self.is_promised(*id);
+        for hashing in self.hashings.keys() {
             present.extend(self.others.iter().map(|it| RrsetId::new(&hashing.hash(&it.0), it.1)));
-            present.par_extend(leaves.par_iter().map(|it| Leaf::new(it)).flat_map_iter(|leaf| {
-                let (name, hash) = (leaf.name(), hashing.hash(leaf.name()));
-                let glue = leaf.glue().filter(move |glue| glue.name == name).map(|it| it.rtype);
-                types_in_file(leaf).chain(glue).map(move |it| RrsetId::new(&hash, it))
-            }));
+            let parts = zone.read_in_parts(|leaves| {
+                let ids = leaves.flat_map(|leaf| {
+                    let (name, hash) = (leaf.name(), hashing.hash(leaf.name()));
+                    let glue = leaf.glue().filter(move |it| it.name == name).map(|it| it.rtype);
+                    types_in_file(leaf).chain(glue).map(move |it| RrsetId::new(&hash, it))
+                });
+                Vec::from_iter(ids.filter(is_promised))
+            });
+            present.extend(parts.into_iter().flatten());
         }
         present.par_sort_unstable();
         let Some((line, rtype)) = first_missing(&mut self.promised, &present) else {
@@ -219,7 +265,7 @@ impl Chain {
         Err(gap(evidence, line))
     }
 
-    fn check_signatures(&mut self, leaves: &[&[u8]]) -> Result<bool, Fault> {
+    fn check_signatures(&mut self, zone: &Draft) -> Result<bool, Fault> {
         self.signed.par_sort_unstable();
         if let Some((line, rtype)) = first_missing(&mut self.link_owners, &self.signed) {
             return Err(gap(format!("this {rtype} record has no RRSIG"), line));
@@ -227,21 +273,31 @@ impl Chain {
         let is_unsigned = |&(name, rtype): &(&[u8], Rtype)| {
             self.signed.binary_search(&RrsetId::new(&nsec3::hash(name), rtype)).is_err()
         };
-        let due = leaves.par_iter().map(|value| Leaf::new(value)).flat_map_iter(|leaf| {
-            let types =
-                types_in_file(leaf).filter(move |it| !leaf.is_delegation() || *it == Rtype::DS);
-            types.map(move |rtype| (leaf.name(), rtype))
-        });
-        let others = self.others.par_iter().map(|(name, rtype)| (&name[..], *rtype));
-        let unsigned: Vec<_> = due.chain(others).filter(is_unsigned).collect();
         // The chain is whole, so no loss can explain an RRset that it does not list.
-        let lost = unsigned.par_iter().find_first(|(name, rtype)| {
-            let mut ids = self.hashings.iter().map(|it| RrsetId::new(&it.hash(name), *rtype));
-            ids.any(|id| self.promised.binary_search_by_key(&id, |it| it.0).is_ok())
+        let is_lost = |(name, rtype): &&(&[u8], Rtype)| {
+            self.hashings.keys().any(|it| self.is_promised(RrsetId::new(&it.hash(name), *rtype)))
+        };
+        let judge = |unsigned: Vec<(&[u8], Rtype)>| match unsigned.iter().find(is_lost) {
+            Some((name, rtype)) => {
+                Err(gap(format!("the {rtype} records of {} have no RRSIG", super::shown(name)), 1))
+            }
+            None => Ok(!unsigned.is_empty()),
+        };
+        let mut parts = zone.read_in_parts(|leaves| {
+            let due = leaves.flat_map(|leaf| {
+                let is_signed = move |it: &Rtype| !leaf.is_delegation() || *it == Rtype::DS;
+                types_in_file(leaf).filter(is_signed).map(move |rtype| (leaf.name(), rtype))
+            });
+            judge(due.filter(is_unsigned).collect())
         });
-        lost.map_or(Ok(!unsigned.is_empty()), |(name, rtype)| {
-            Err(gap(format!("the {rtype} records of {} have no RRSIG", super::shown(name)), 1))
-        })
+        let others = self.others.iter().map(|(name, rtype)| (&name[..], *rtype));
+        parts.push(judge(others.filter(is_unsigned).collect()));
+        parts.into_iter().try_fold(false, |has_additions, part| Ok(has_additions | part?))
+    }
+
+    /// `promised` is sorted.
+    fn is_promised(&self, id: RrsetId) -> bool {
+        self.promised.binary_search_by_key(&id, |it| it.0).is_ok()
     }
 }
 
@@ -260,13 +316,14 @@ fn first_missing(wanted: &mut [(RrsetId, u64)], present: &[RrsetId]) -> Option<(
 
 /// Glue is in no chain, and follows its delegation. So a file that ends within a delegation must
 /// have an address for each name server there. `last_name` is the owner of its last record.
-pub(super) fn check_last_glue(leaves: &[&[u8]], last_name: &[u8], line: u64) -> Result<(), Fault> {
-    let all = || leaves.par_iter().map(|value| Leaf::new(value));
-    let last = all().find_any(|leaf| leaf.is_delegation() && is_within(last_name, leaf.name()));
+pub(super) fn check_last_glue(zone: &Draft, last_name: &[u8], line: u64) -> Result<(), Fault> {
+    let last = suffixes(last_name).filter_map(|name| zone.leaf(name)).find(Leaf::is_delegation);
     let Some(last) = last else { return Ok(()) };
-    let lame = all().flat_map_iter(servers).find_first(|server| lacks_glue(&last, server));
-    lame.map_or(Ok(()), |server| {
-        Err(gap(format!("it ends where the glue for {} is due", super::shown(server)), line))
+    let lame = zone.read_in_parts(|leaves| {
+        leaves.flat_map(servers).find(|server| lacks_glue(&last, server)).map(super::shown)
+    });
+    lame.into_iter().flatten().next().map_or(Ok(()), |server| {
+        Err(gap(format!("it ends where the glue for {server} is due"), line))
     })
 }
 

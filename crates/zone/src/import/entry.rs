@@ -3,14 +3,13 @@
 //! Comments, parentheses and quotes end here. Escapes are left for `scan` to resolve, because
 //! `\.` and `.` differ inside a name.
 
-use std::io::{BufRead, Read};
 use std::ops::Range;
 
 use super::{Fault, Reason};
-use crate::frame::{Frame, check_line};
+use crate::frame::{check_line, marks_export};
 
 /// Keeps a file without line ends, or an open parenthesis, from filling the memory.
-const MAX_ENTRY_BYTES: usize = 60_000;
+pub(super) const MAX_ENTRY_BYTES: usize = 60_000;
 
 /// One word of an entry, without its quotes.
 #[derive(Clone, Copy)]
@@ -34,6 +33,8 @@ pub(super) struct Entry {
     pub line: u64,
     /// An indented record has the owner of the record before.
     pub indented: bool,
+    /// One of the lines up to its end says that the file is an export.
+    pub is_in_export: bool,
     text: Vec<u8>,
     spans: Vec<Span>,
     open_parentheses: usize,
@@ -89,18 +90,21 @@ fn token_len(text: &[u8], quoted: bool) -> Result<usize, Reason> {
     if quoted { Err(Reason::syntax("a quoted string does not end on its line")) } else { Ok(len) }
 }
 
-/// The entries of a file. One buffer serves them all.
-pub(super) struct Entries<R> {
-    input: R,
-    lines_read: u64,
-    entry: Entry,
-    /// Has seen every line so far.
-    pub frame: Frame,
+/// The entries of some lines. One buffer serves them all.
+pub(super) struct Entries<'a> {
+    unread: &'a [u8],
+    /// The number of the last line.
+    pub lines_read: u64,
+    pub entry: Entry,
+    /// Where the entry starts whose parenthesis the text has left open.
+    pub unclosed_line: Option<u64>,
 }
 
-impl<R: BufRead> Entries<R> {
-    pub fn new(input: R) -> Self {
-        Self { input, lines_read: 0, entry: Entry::default(), frame: Frame::default() }
+impl<'a> Entries<'a> {
+    /// The `text` follows so many lines of its file.
+    pub fn new(text: &'a [u8], lines_read: u64) -> Self {
+        let entry = Entry::default();
+        Self { unread: text, lines_read, entry, unclosed_line: None }
     }
 
     /// The next entry that is not blank.
@@ -122,19 +126,22 @@ impl<R: BufRead> Entries<R> {
         self.entry.spans.clear();
         loop {
             let start = self.entry.text.len();
-            let mut input = self.input.by_ref().take((MAX_ENTRY_BYTES + 1 - start) as u64);
-            if input.read_until(b'\n', &mut self.entry.text).map_err(Reason::Read)? == 0 {
-                return match start {
-                    0 => Ok(false),
-                    _ => Err(Reason::syntax("a parenthesis is never closed")),
-                };
+            if self.unread.is_empty() && start == 0 {
+                return Ok(false);
+            } else if self.unread.is_empty() {
+                self.unclosed_line = Some(self.entry.line);
+                return Err(Reason::syntax("a parenthesis is never closed"));
             }
-            check_line(&self.entry.text[start..]).map_err(Reason::syntax)?;
+            let room = &self.unread[..self.unread.len().min(MAX_ENTRY_BYTES + 1 - start)];
+            let line = &room[..memchr::memchr(b'\n', room).map_or(room.len(), |at| at + 1)];
+            self.unread = &self.unread[line.len()..];
+            self.entry.text.extend_from_slice(line);
+            check_line(line).map_err(Reason::syntax)?;
             if self.entry.text.len() > MAX_ENTRY_BYTES {
                 return Err(Reason::Oversized { what: "this entry", max_bytes: MAX_ENTRY_BYTES });
             }
             self.lines_read += 1;
-            self.frame.take_line(&self.entry.text[start..]);
+            self.entry.is_in_export |= marks_export(line);
             self.entry.indented = matches!(self.entry.text[0], b' ' | b'\t');
             self.entry.split_line(start)?;
             if self.entry.open_parentheses == 0 {

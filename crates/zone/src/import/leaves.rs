@@ -1,5 +1,6 @@
 //! Groups a file's records into leaves, and checks that they fit together.
 
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
@@ -8,14 +9,17 @@ use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
 use super::links::Unlinked;
-use super::table::{Row, Run, Table, Tables, labels, push_reversed};
+use super::spill::{Scratch, Spill};
+use super::table::{Row, Run, Table, push_reversed};
 use super::{Fault, Imported, Lines, OnUnusable, Reason, Unusable};
 use crate::draft::{node_with, soa_serial};
+use crate::names::labels;
 use crate::seal::SEAL_LABEL;
+use crate::trie::Key;
 use crate::{Name, Owner, Record, loadable, nsec3, rules};
 
-/// Fewer are not worth waking another thread for.
-const TASK_LEAVES: usize = 256;
+/// One thread makes so many at a time.
+const TASK_LEAVES: usize = 1 << 15;
 
 /// A leaf to be.
 struct Plan<'a> {
@@ -33,7 +37,7 @@ struct Builder<'a> {
     parameters: Record,
     on_unusable: OnUnusable,
     remarks: Mutex<Remarks>,
-    leaves: Unlinked,
+    leaves: Unlinked<'a>,
     delegations: AtomicU64,
 }
 
@@ -54,7 +58,8 @@ pub(super) struct Remarks {
 
 pub(super) fn build(
     origin: &Name,
-    Tables { apex: mut table, below, .. }: Tables,
+    (table, below): (Table, Spill),
+    scratch: &dyn Scratch,
     owner_of: &(dyn Fn(&Name) -> Owner + Sync),
     on_unusable: OnUnusable,
 ) -> Result<(Imported, Remarks), Fault> {
@@ -67,18 +72,19 @@ pub(super) fn build(
         ttl: nsec3::negative_ttl(soa.ttl, soa.rdata),
         rdata: Bytes::from_static(&nsec3::PARAM_RDATA),
     };
-    let (leaves, (remarks, delegations)) = (Unlinked::new(), Default::default());
+    let (leaves, (remarks, delegations)) = (Unlinked::new(scratch), Default::default());
     let builder =
         Builder { origin, owner_of, parameters, on_unusable, remarks, leaves, delegations };
+    let add_table = |part: &u16| builder.add_table(&Table { bytes: below.take(*part)? });
     let (tops, faults): (Vec<u32>, Vec<_>) =
-        below.into_par_iter().map(|(_, table)| builder.add_table(table)).unzip();
+        below.in_waves("sorting the records", &below.parts(), add_table)?.into_iter().unzip();
     let apex =
         Plan { path: &[], runs: &runs, children: 1 + tops.iter().sum::<u32>(), is_cut: false };
     let seal = Plan { path: SEAL_LABEL, runs: &[], children: 0, is_cut: false };
-    let faults = faults.into_iter().flatten().chain(builder.add_all(&table, &[apex, seal]));
+    let faults = faults.into_iter().flatten().chain(builder.add_all(&table, &[apex, seal])?);
     faults.min_by_key(|fault| fault.line).map_or(Ok(()), Err)?;
     let remarks = std::mem::take(&mut *builder.remarks());
-    let (trie, delegations) = (builder.leaves.into_trie(), builder.delegations.into_inner());
+    let (trie, delegations) = (builder.leaves.into_trie()?, builder.delegations.into_inner());
     Ok((
         Imported {
             trie,
@@ -133,20 +139,26 @@ fn plan<'a>(table: &'a Table, path: &'a [u8], runs: &'a [Run], plans: &mut Vec<P
 
 impl Builder<'_> {
     /// Gives the number of its names just below the apex, and its first fault.
-    fn add_table(&self, mut table: Table) -> (u32, Option<Fault>) {
+    fn add_table(&self, table: &Table) -> io::Result<(u32, Option<Fault>)> {
         let (runs, mut plans) = (table.sorted_runs(), Vec::new());
-        plan(&table, &[], &runs, &mut plans);
+        plan(table, &[], &runs, &mut plans);
         self.delegations.fetch_add(plans.iter().filter(|it| it.is_cut).count() as u64, Relaxed);
-        (plans[0].children, self.add_all(&table, &plans[1..]))
+        Ok((plans[0].children, self.add_all(table, &plans[1..])?))
     }
 
     /// Of several faults, gives the first in the file, whichever thread met which.
-    fn add_all(&self, table: &Table, plans: &[Plan]) -> Option<Fault> {
-        let plans = plans.par_iter().with_min_len(TASK_LEAVES);
-        plans.filter_map(|plan| self.add(table, plan).err()).min_by_key(|fault| fault.line)
+    fn add_all(&self, table: &Table, plans: &[Plan]) -> io::Result<Option<Fault>> {
+        let add = |plans: &[Plan]| {
+            let mut first = None;
+            let leaf =
+                |plan| self.leaf(table, plan).map_err(|it| it.keep_if_first(&mut first)).ok();
+            self.leaves.extend(plans.iter().filter_map(leaf)).map(|()| first)
+        };
+        let faults: Vec<_> = plans.par_chunks(TASK_LEAVES).map(add).collect::<io::Result<_>>()?;
+        Ok(faults.into_iter().flatten().min_by_key(|fault| fault.line))
     }
 
-    fn add(&self, table: &Table, plan: &Plan) -> Result<(), Fault> {
+    fn leaf(&self, table: &Table, plan: &Plan) -> Result<(Key, Vec<u8>), Fault> {
         let name = self.name(plan.path);
         // Gives the reason back unless it is to be listed.
         let unless_listed = |reason, line| match self.on_unusable {
@@ -199,8 +211,7 @@ impl Builder<'_> {
         {
             reason.at(first_line).keep_if_first(&mut self.remarks().too_large);
         }
-        self.leaves.push(&node.key(), &node.encode());
-        Ok(())
+        Ok((node.key(), node.to_vec()))
     }
 
     /// Notes what [`node_with`] will change in these records, which stand on these lines.

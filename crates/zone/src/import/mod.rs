@@ -1,22 +1,26 @@
 //! Imports an ordinary zone file, signed or not, as a trie of unsigned leaves.
 //!
-//! The text is read once, as a stream: `entry` finds the tokens, `scan` and `rdata` read them,
-//! `reader` judges each record and packs it into a `table`, `leaves` groups the records by
-//! name, and `links` makes the NSEC3 chain. The trie depends on the set of records alone, not on their
-//! order or spelling, so sites that import the same zone agree on its root. `chain` judges
-//! whether a signed file is whole, and `notes` says what was not taken as it stood.
+//! The text is read once, as a stream, in `pieces` on all cores: `entry` finds the tokens, `scan` and
+//! `rdata` read them, and `reader` judges each record and packs it into a `table`. The tables wait in
+//! a `spill`. Then `leaves` groups each table's records by name, and `links` sorts the leaves, makes
+//! the NSEC3 chain and packs them. So the heap never holds more than a few parts of the zone.
+//!
+//! The trie depends on the set of records alone, not on their order or spelling, so sites that import
+//! the same zone agree on its root. `chain` judges whether a signed file is whole, and `notes` says
+//! what was not taken as it stood.
 
-mod buffer;
 mod chain;
 mod entry;
 mod leaves;
 mod links;
 mod mnemonics;
 mod notes;
+mod pieces;
 mod rdata;
 mod reader;
 mod scan;
 mod signatures;
+pub mod spill;
 mod svcb;
 mod swallowed;
 mod table;
@@ -28,9 +32,11 @@ use domain::base::rdata::ComposeRecordData;
 
 use self::entry::Entries;
 pub use self::notes::{Lines, Note};
-use self::reader::{Contents, Mnemonics};
+use self::pieces::File;
+use self::reader::{Contents, Context, Mnemonics, Rules};
 use self::scan::{FileName, Tokens};
-pub(crate) use self::table::labels;
+use self::spill::{InMemory, Scratch};
+use self::table::Table;
 use crate::draft::lower_case;
 use crate::export::name_text;
 use crate::frame::{Frame, Incomplete};
@@ -45,7 +51,8 @@ const MAX_ORIGIN_BYTES: usize = 255 - 33;
 
 /// A zone that is ready to be signed.
 pub struct Imported {
-    /// The leaves, with the NSEC3 chain and the seal's leaf, but with no DNSKEY or signature.
+    /// The leaves, with the NSEC3 chain and the seal's leaf, but with no DNSKEY or signature. They are
+    /// packed, so read them with [`Trie::scan`].
     pub trie: Trie,
     /// The serial of the file's SOA.
     pub serial: u32,
@@ -64,7 +71,7 @@ pub struct Imported {
     pub frame: Frame,
     /// What to tell whoever imports it.
     pub notes: Vec<Note>,
-    /// Empty, unless it comes from [`import_to_compare`].
+    /// Empty, unless it comes from [`OnUnusable::List`].
     pub unusable: Vec<Unusable>,
 }
 
@@ -78,9 +85,12 @@ pub struct Unusable {
     pub reason: Reason,
 }
 
+/// What an import does about an [`Unusable`] name.
 #[derive(Clone, Copy, PartialEq)]
-enum OnUnusable {
+pub enum OnUnusable {
+    /// It fails.
     Stop,
+    /// It goes on, for a zone that is not to be served.
     List,
 }
 
@@ -110,46 +120,40 @@ pub fn import_with_flaw(
     input: impl BufRead,
     owner_of: impl Fn(&Name) -> Owner + Sync,
 ) -> Result<(Imported, Option<ImportError>), ImportError> {
-    read_and_build(origin, file_name, input, owner_of, OnUnusable::Stop)
+    import_with(origin, file_name, input, owner_of, OnUnusable::Stop, &InMemory)
 }
 
-/// As [`import_with_flaw`], for a zone that is not to be served. An [`Unusable`] name does not stop it.
-pub fn import_to_compare(
-    origin: &Name,
-    file_name: &str,
-    input: impl BufRead,
-    owner_of: impl Fn(&Name) -> Owner + Sync,
-) -> Result<(Imported, Option<ImportError>), ImportError> {
-    read_and_build(origin, file_name, input, owner_of, OnUnusable::List)
-}
-
-fn read_and_build(
+/// As [`import_with_flaw`], for a zone of any size. The result lies in what `scratch` has kept.
+pub fn import_with(
     origin: &Name,
     file_name: &str,
     input: impl BufRead,
     owner_of: impl Fn(&Name) -> Owner + Sync,
     on_unusable: OnUnusable,
+    scratch: &dyn Scratch,
 ) -> Result<(Imported, Option<ImportError>), ImportError> {
     let origin = lower_case(origin);
     let in_file = |Fault { line, reason }| ImportError { file: file_name.into(), line, reason };
-    let contents = match origin.len() {
-        ..=MAX_ORIGIN_BYTES => reader::read(&origin, input, Mnemonics::Read, on_unusable),
+    let rules = Rules { apex: &origin, mnemonics: Mnemonics::Read, on_unusable };
+    let file = match origin.len() {
+        ..=MAX_ORIGIN_BYTES => pieces::read(rules, input, scratch),
         _ => Err(Reason::Oversized { what: "the origin", max_bytes: MAX_ORIGIN_BYTES }.at(1)),
     };
     let (zone, flaw) =
-        contents.and_then(|it| build(&origin, it, &owner_of, on_unusable)).map_err(in_file)?;
+        file.and_then(|it| build(&origin, it, scratch, &owner_of, on_unusable)).map_err(in_file)?;
     Ok((zone, flaw.map(in_file)))
 }
 
 /// Makes the zone, and judges it as a whole.
 fn build(
     origin: &Name,
-    contents: Contents,
+    File { contents, frame, below }: File,
+    scratch: &dyn Scratch,
     owner_of: &(dyn Fn(&Name) -> Owner + Sync),
     on_unusable: OnUnusable,
 ) -> Result<(Imported, Option<Fault>), Fault> {
-    let Contents { table, frame, chain, dropped, last_line, .. } = contents;
-    let last_name = [&table.last_owner, origin.as_slice()].concat();
+    let Contents { table, chain, dropped, last_line, .. } = contents;
+    let last_name = [&table.last_owner.unwrap_or_default(), origin.as_slice()].concat();
     // No accident takes every signature and leaves the end.
     let is_stripped = frame.is_closed_in_place() && !dropped.contains_key(&Rtype::RRSIG);
     let gap = frame.check().err().filter(|_| !is_stripped);
@@ -157,12 +161,13 @@ fn build(
     // An unchanged export is judged below, as a backup.
     let on_unusable =
         if frame.is_export() && !frame.is_changed() { OnUnusable::Stop } else { on_unusable };
-    let built = leaves::build(origin, table, owner_of, on_unusable);
+    let built =
+        leaves::build(origin, (Table { bytes: table.apex }, below), scratch, owner_of, on_unusable);
     let (mut zone, remarks) = built.map_err(|fault| match fault.reason {
-        Reason::SecondSoa { .. } => fault,
+        Reason::SecondSoa { .. } | Reason::Scratch(_) => fault,
         _ => gap.take().unwrap_or(fault),
     })?;
-    let leaves = Vec::from_iter(zone.trie.iter().map(|(_, value)| value));
+    scratch.show("checking the zone", None);
     let draft = Draft::new(origin.clone(), zone.trie.clone());
 
     zone.unusable = contents.unusable.into_iter().chain(remarks.unusable).collect();
@@ -171,8 +176,8 @@ fn build(
     zone.notes = notes::of_signing(dropped, chain.has_opt_out);
     zone.notes.extend(remarks.duplicates.map(Note::Duplicates));
     zone.notes.extend(remarks.lowered_ttls.map(Note::LoweredTtls));
-    zone.notes.extend(notes::of_orphan_glue(&leaves, draft.apex()));
-    zone.notes.extend(notes::of_missing_glue(&leaves));
+    zone.notes.extend(notes::of_orphan_glue(&draft));
+    zone.notes.extend(notes::of_lame_delegations(&draft));
     zone.notes.extend(draft.all_collisions().iter().map(|cut| Note::Collision(shown(cut))));
     zone.notes.extend((frame.is_changed() && !frame.is_edited()).then_some(Note::ChangedExport));
     zone.is_as_exported =
@@ -189,12 +194,12 @@ fn build(
     if gap.is_none() && is_signed && !is_excused && !frame.is_export() && !frame.is_edited() {
         // An export has each name's glue before its NSEC3 record.
         let may_lack_glue = chain.is_among_records && !zone.was_sealed && !frame.is_proven_whole();
-        match chain.check(&leaves, open_entry) {
+        match chain.check(&draft, open_entry) {
             Ok(has_additions) => zone.is_as_exported &= !has_additions,
             Err(fault) => gap = Some(fault),
         }
         if gap.is_none() && may_lack_glue {
-            gap = chain::check_last_glue(&leaves, &last_name, last_line).err();
+            gap = chain::check_last_glue(&draft, &last_name, last_line).err();
         }
     }
     zone.is_frameless_export = zone.is_as_exported && !frame.is_export() && is_in_export_order;
@@ -211,10 +216,7 @@ fn build(
     hidden.sort_by_key(|(_, fault)| fault.line);
     let is_flawed = unloadable.is_some() || remarks.too_large.is_some() || !hidden.is_empty();
     // Rule: every backup can be restored. A cluster may hold such records from a lower level.
-    if is_flawed
-        && zone.is_as_exported
-        && contents.signatures.cover(&draft, &leaves, ends_as_export)
-    {
+    if is_flawed && zone.is_as_exported && contents.signatures.cover(&draft, ends_as_export) {
         let kept = unloadable.take().into_iter().chain(remarks.too_large);
         zone.notes
             .extend(kept.map(|it| Note::Unloadable { line: it.line, why: it.reason.to_string() }));
@@ -241,8 +243,8 @@ pub fn apex_dnskeys(
     let input = io::Read::chain(&b"$TTL 0\n"[..], input);
     let in_file =
         |Fault { line, reason }| ImportError { file: file_name.into(), line: line - 1, reason };
-    let contents =
-        reader::read(origin, input, Mnemonics::Read, OnUnusable::Stop).map_err(in_file)?;
+    let rules = Rules { apex: origin, mnemonics: Mnemonics::Read, on_unusable: OnUnusable::Stop };
+    let contents = pieces::read(rules, input, &InMemory).map_err(in_file)?.contents;
     let record = |rdata: Vec<u8>| Record {
         name: origin.clone(),
         rtype: Rtype::DNSKEY,
@@ -301,9 +303,11 @@ fn read_record(
         return Err(Reason::syntax("a record's data must be on one line"));
     }
     let line = format!("$ORIGIN .\n{name_text} {ttl} IN {rtype} {data}\n");
-    let mut contents = reader::read(origin, line.as_bytes(), mnemonics, OnUnusable::Stop)
-        .map_err(|it| it.reason)?;
-    let table = contents.table.of_last_owner();
+    let rules = Rules { apex: origin, mnemonics, on_unusable: OnUnusable::Stop };
+    let parsed = rules.parse(line.as_bytes(), 0, Context::first(origin));
+    parsed.outcome.map_err(|it| it.reason)?;
+    let Contents { table, .. } = parsed.contents;
+    let table = Table { bytes: table.below.into_values().next().unwrap_or(table.apex) };
     let run = table.sorted_runs().pop().ok_or(Reason::Type(rtype))?;
     let row = table.rows(&run).next().ok_or(Reason::Type(rtype))?;
     Ok(Record { name: lower_case(name), rtype, ttl: row.ttl, rdata: row.rdata.to_vec().into() })
@@ -314,7 +318,7 @@ pub fn record_data(rtype: Rtype, data: &str) -> Result<Vec<u8>, Reason> {
     if data.contains(['\n', '\r']) {
         return Err(Reason::syntax("a record's data must be on one line"));
     }
-    let (mut entries, root) = (Entries::new(data.as_bytes()), FileName::root_vec());
+    let (mut entries, root) = (Entries::new(data.as_bytes(), 0), FileName::root_vec());
     let entry = entries.next().map_err(|fault| fault.reason)?;
     let entry = entry.ok_or_else(|| Reason::syntax("there is no data"))?;
     let (mut tokens, mut wire) = (Tokens::new(entry, &root), Vec::new());
@@ -341,6 +345,8 @@ pub struct ImportError {
 pub enum Reason {
     #[error("cannot read the file: {0}")]
     Read(io::Error),
+    #[error("cannot use a scratch file: {0}")]
+    Scratch(io::Error),
     #[error("{0}")]
     Syntax(String),
     #[error("{what} is larger than the {max_bytes} bytes allowed")]
@@ -387,6 +393,12 @@ pub enum Reason {
 struct Fault {
     line: u64,
     reason: Reason,
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Reason::Scratch(error).at(1)
+    }
 }
 
 impl Fault {

@@ -1,15 +1,14 @@
 //! What an import has to tell: everything in which the zone differs from its file.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::{self, Display};
 
 use domain::base::iana::Rtype;
-use rayon::prelude::*;
 
 use super::shown;
 use crate::answer::is_within;
 use crate::draft::is_address;
-use crate::{Leaf, Name};
+use crate::{Draft, Leaf, Name};
 
 /// Something that whoever imports a zone should know.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +46,11 @@ pub enum Note {
     /// A delegation whose label is the NSEC3 hash of another name.
     Collision(String),
     MissingGlue {
+        names: usize,
+        first: String,
+    },
+    /// Delegations that have one of the zone's own name servers.
+    OwnServers {
         names: usize,
         first: String,
     },
@@ -135,6 +139,11 @@ impl Display for Note {
                 "warning: name servers inside their own delegation that have no glue: {names}, \
                  such as {first}"
             ),
+            Self::OwnServers { names, first } => write!(
+                f,
+                "warning: delegations to this zone's own name servers: {names}, such as {first} Septet \
+                 serves one zone, so they will be lame wherever it takes over such a server's address"
+            ),
             Self::OrphanGlue { names, first } => write!(
                 f,
                 "warning: name servers with addresses but no delegation above them (orphan glue): \
@@ -158,11 +167,44 @@ pub(super) fn of_signing(dropped: BTreeMap<Rtype, u64>, has_opt_out: bool) -> Ve
     notes.into_iter().flatten().collect()
 }
 
-pub(super) fn of_missing_glue(leaves: &[&[u8]]) -> Option<Note> {
-    let cuts = leaves.par_iter().map(|value| Leaf::new(value)).filter(Leaf::is_delegation);
-    let lame = cuts.flat_map_iter(|cut| servers(cut).filter(move |it| lacks_glue(&cut, it)));
-    let lame: Vec<_> = lame.collect();
-    Some(Note::MissingGlue { names: lame.len(), first: shown(lame.first()?) })
+/// How many names were found, and the first of them.
+#[derive(Default)]
+struct Found(usize, Option<String>);
+
+impl Found {
+    fn add(&mut self, name: &[u8]) {
+        self.0 += 1;
+        self.1.get_or_insert_with(|| shown(name));
+    }
+
+    fn sum(parts: Vec<Self>) -> Option<(usize, String)> {
+        Some((parts.iter().map(|it| it.0).sum(), parts.into_iter().find_map(|it| it.1)?))
+    }
+}
+
+pub(super) fn of_lame_delegations(zone: &Draft) -> impl Iterator<Item = Note> {
+    let own_servers = Vec::from_iter(servers(zone.apex()));
+    let parts = zone.read_in_parts(|leaves| {
+        let (mut glueless, mut to_own) = (Found::default(), Found::default());
+        for cut in leaves.filter(Leaf::is_delegation) {
+            let mut has_own = false;
+            for server in servers(cut) {
+                has_own |= own_servers.contains(&server);
+                if lacks_glue(&cut, server) {
+                    glueless.add(server);
+                }
+            }
+            if has_own {
+                to_own.add(cut.name());
+            }
+        }
+        (glueless, to_own)
+    });
+    let (glueless, to_own) = parts.into_iter().unzip();
+    let glueless = Found::sum(glueless).map(|(names, first)| Note::MissingGlue { names, first });
+    glueless
+        .into_iter()
+        .chain(Found::sum(to_own).map(|(names, first)| Note::OwnServers { names, first }))
 }
 
 pub(super) fn servers(leaf: Leaf<'_>) -> impl Iterator<Item = &[u8]> {
@@ -175,15 +217,14 @@ pub(super) fn lacks_glue(delegation: &Leaf, server: &[u8]) -> bool {
 }
 
 /// Finds the names outside all delegations that have only addresses, and that serve a delegation
-/// but not the `apex`.
-pub(super) fn of_orphan_glue<'a>(leaves: &[&'a [u8]], apex: Leaf<'a>) -> Option<Note> {
-    let all = || leaves.par_iter().map(|value| Leaf::new(value));
-    let is_host = |leaf: &Leaf| {
+/// but not the apex.
+pub(super) fn of_orphan_glue(zone: &Draft) -> Option<Note> {
+    let apex = zone.apex();
+    let hosts = zone.leaves_where(|leaf| {
         leaf.rrsets().next().is_some()
             && leaf.rrsets().all(|rrset| is_address(rrset.rtype))
             && servers(apex).all(|server| server != leaf.name())
-    };
-    let hosts: HashSet<_> = all().filter(is_host).map(|leaf| leaf.name()).collect();
-    let used: BTreeSet<_> = all().flat_map_iter(servers).filter(|it| hosts.contains(it)).collect();
+    });
+    let used = zone.used_servers(&HashSet::from_iter(hosts.iter().map(|it| Leaf::new(it).name())));
     Some(Note::OrphanGlue { names: used.len(), first: shown(used.first()?) })
 }

@@ -2,7 +2,6 @@
 //! it as a leftover of an earlier signing, or stop the import.
 
 use std::collections::BTreeMap;
-use std::io::BufRead;
 use std::str::FromStr;
 
 use domain::base::iana::{Class, Rtype};
@@ -13,20 +12,19 @@ use super::chain::Chain;
 use super::entry::{Entries, Entry};
 use super::scan::{FileName, Tokens};
 use super::signatures::Signatures;
-use super::table::{Row, Tables, labels};
+use super::table::{Row, Tables};
 use super::{Fault, OnUnusable, Reason, Unusable, rdata, swallowed};
-use crate::frame::Frame;
+use crate::names::labels;
 use crate::seal::SEAL_LABEL;
 use crate::{Name, loadable, names};
 
 /// Where BIND keeps the state of its signing.
 const SIGNING_STATE: Rtype = Rtype::from_int(65534);
 
-/// What a file holds.
+/// What a file holds, or a piece of one.
 #[derive(Default)]
 pub(super) struct Contents {
     pub table: Tables,
-    pub frame: Frame,
     /// Not kept up for a file whose frame will tell whether it is whole.
     pub chain: Chain,
     pub dropped: BTreeMap<Rtype, u64>,
@@ -49,73 +47,122 @@ pub(super) enum Mnemonics {
     Refuse,
 }
 
-/// Reads the whole file, whose zone is `apex`.
-pub(super) fn read(
-    apex: &Name,
-    input: impl BufRead,
-    mnemonics: Mnemonics,
-    on_unusable: OnUnusable,
-) -> Result<Contents, Fault> {
-    let mut reader = Reader {
-        apex,
-        mnemonics,
-        on_unusable,
-        origin: apex.to_vec(),
-        owner: None,
-        default_ttl: None,
-        last_ttl: None,
-        rdata: Vec::new(),
-        is_export: false,
-        last_type: None,
-        contents: Contents { last_line: 1, ..Contents::default() },
-    };
-    let mut entries = Entries::new(input);
-    let outcome = reader.entries(&mut entries);
-    let (frame, contents) = (entries.frame, reader.contents);
-    if let Err(Fault { line, reason }) = outcome {
-        // Half a record is better explained by the cut than by what is left of it.
-        let cut = frame.check().err().filter(|_| frame.ends_in_mid_line());
-        return Err(cut.map_or(reason, Reason::from).at(line));
+impl Contents {
+    /// Adds what the next piece holds, but for its tables below the apex.
+    pub fn append(&mut self, later: Self) {
+        self.table.apex.extend(later.table.apex);
+        self.table.last_owner = later.table.last_owner.or(self.table.last_owner.take());
+        self.chain.append(later.chain);
+        for (rtype, count) in later.dropped {
+            *self.dropped.entry(rtype).or_default() += count;
+        }
+        self.unloadable = self.unloadable.take().or(later.unloadable);
+        self.swallowed = self.swallowed.take().or(later.swallowed);
+        self.server_lines.extend(later.server_lines);
+        self.signatures.append(later.signatures);
+        self.unusable.extend(later.unusable);
+        self.last_line = self.last_line.max(later.last_line);
     }
-    Ok(Contents { frame, ..contents })
 }
 
-struct Reader<'a> {
-    apex: &'a Name,
-    mnemonics: Mnemonics,
-    on_unusable: OnUnusable,
+/// How a file is to be read.
+#[derive(Clone, Copy)]
+pub(super) struct Rules<'a> {
+    pub apex: &'a Name,
+    pub mnemonics: Mnemonics,
+    pub on_unusable: OnUnusable,
+}
+
+/// What earlier lines mean for later ones.
+#[derive(Clone)]
+pub(super) struct Context {
     origin: FileName,
     /// The labels of the last owner name that lie below the apex, in lower case and wire form.
     owner: Option<Vec<u8>>,
     default_ttl: Option<u32>,
     last_ttl: Option<u32>,
-    rdata: Vec<u8>,
     is_export: bool,
-    /// That of the last entry, if it was a record.
-    last_type: Option<Rtype>,
-    contents: Contents,
 }
 
-impl Reader<'_> {
-    fn entries(&mut self, entries: &mut Entries<impl BufRead>) -> Result<(), Fault> {
-        while let Some(entry) = entries.next()? {
-            let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
-            match is_directive && !entry.indented {
-                true => self.directive(entry),
-                false if is_tsig(entry) => {
-                    swallowed::check(Rtype::TSIG, &Tokens::new(entry, &self.origin))
-                }
-                false => self.record(entry),
-            }
-            .map_err(|reason| reason.at(entry.line))?;
-            self.contents.last_line = entry.line;
-            self.is_export = entries.frame.is_export();
-            if let Some(rtype) = self.last_type.take() {
-                let is_at_apex = self.owner.as_ref().is_some_and(Vec::is_empty);
-                entries.frame.take_record(rtype == Rtype::SOA, is_at_apex);
+/// The result of parsing some lines, up to the first fault.
+pub(super) struct Parsed {
+    pub contents: Contents,
+    pub outcome: Result<(), Fault>,
+    /// As it is after them.
+    pub context: Context,
+    pub records: Vec<Seen>,
+    /// These two are as in [`Entries`].
+    pub lines_read: u64,
+    pub unclosed_line: Option<u64>,
+    /// Its first record states its TTL, so that of any earlier one does not matter.
+    starts_with_ttl: bool,
+}
+
+/// What a file's frame wants to know of a record.
+pub(super) struct Seen {
+    pub last_line: u64,
+    pub is_soa: bool,
+    pub is_at_apex: bool,
+}
+
+impl Rules<'_> {
+    /// Parses `text`, which follows so many lines of its file.
+    pub fn parse(self, text: &[u8], lines_before: u64, context: Context) -> Parsed {
+        let (contents, records, rdata) = Default::default();
+        let mut reader = Reader {
+            rules: self,
+            context,
+            rdata,
+            last_type: None,
+            starts_with_ttl: false,
+            records,
+            contents,
+        };
+        let mut entries = Entries::new(text, lines_before);
+        let outcome = reader.entries(&mut entries);
+        let Reader { mut context, starts_with_ttl, records, contents, .. } = reader;
+        let Entries { lines_read, unclosed_line, entry, .. } = entries;
+        context.is_export |= entry.is_in_export;
+        Parsed { contents, outcome, context, records, lines_read, unclosed_line, starts_with_ttl }
+    }
+}
+
+impl Parsed {
+    /// Whether what was parsed under `guess` would be the same under `truth`. A guess has no owner,
+    /// so text that needs one has a fault.
+    pub fn holds(&self, guess: &Context, truth: &Context) -> bool {
+        let needs_last_ttl = truth.default_ttl.is_none() && !self.starts_with_ttl;
+        self.outcome.is_ok()
+            && guess.origin.as_slice() == truth.origin.as_slice()
+            && (guess.default_ttl, guess.is_export) == (truth.default_ttl, truth.is_export)
+            && (!needs_last_ttl || guess.last_ttl == truth.last_ttl)
+    }
+}
+
+impl Context {
+    /// That of a file's first line.
+    pub fn first(apex: &Name) -> Self {
+        let origin = apex.to_vec();
+        Self { origin, owner: None, default_ttl: None, last_ttl: None, is_export: false }
+    }
+
+    /// A guess, from what directives set in this one and from all else in an `earlier` one.
+    pub fn completed_by(&self, &Self { last_ttl, is_export, .. }: &Self) -> Self {
+        Self { owner: None, last_ttl, is_export, ..self.clone() }
+    }
+
+    /// Takes the context that the next piece has ended with.
+    pub fn go_on_to(&mut self, later: Self) {
+        *self = Self { owner: later.owner.or(self.owner.take()), ..later };
+    }
+
+    /// Obeys whatever looks like a directive in `text`.
+    pub fn follow_directives(&mut self, text: &[u8]) {
+        for at in memchr::memchr_iter(b'$', text).filter(|at| *at == 0 || text[at - 1] == b'\n') {
+            if let Ok(Some(entry)) = Entries::new(&text[at..], 0).next() {
+                let _found_again_by_the_reader = self.directive(entry);
             }
         }
-        Ok(())
     }
 
     fn directive(&mut self, entry: &Entry) -> Result<(), Reason> {
@@ -131,42 +178,73 @@ impl Reader<'_> {
         }
         tokens.expect_end()
     }
+}
+
+struct Reader<'a> {
+    rules: Rules<'a>,
+    context: Context,
+    rdata: Vec<u8>,
+    /// That of the last entry, if it was a record.
+    last_type: Option<Rtype>,
+    starts_with_ttl: bool,
+    records: Vec<Seen>,
+    contents: Contents,
+}
+
+impl Reader<'_> {
+    fn entries(&mut self, entries: &mut Entries) -> Result<(), Fault> {
+        while let Some(entry) = entries.next()? {
+            self.context.is_export |= entry.is_in_export;
+            let is_directive = entry.token(0).is_some_and(|token| token.text.starts_with(b"$"));
+            match is_directive && !entry.indented {
+                true => self.context.directive(entry),
+                false if is_tsig(entry) => {
+                    swallowed::check(Rtype::TSIG, &Tokens::new(entry, &self.context.origin))
+                }
+                false => self.record(entry),
+            }
+            .map_err(|reason| reason.at(entry.line))?;
+            self.contents.last_line = entry.line;
+            if let Some(rtype) = self.last_type.take() {
+                let is_at_apex = self.context.owner.as_ref().is_some_and(Vec::is_empty);
+                let (last_line, is_soa) = (entries.lines_read, rtype == Rtype::SOA);
+                self.records.push(Seen { last_line, is_soa, is_at_apex });
+            }
+        }
+        Ok(())
+    }
 
     fn record(&mut self, entry: &Entry) -> Result<(), Reason> {
-        let mut tokens = Tokens::new(entry, &self.origin);
+        let (Rules { apex, mnemonics, on_unusable }, context) = (self.rules, &mut self.context);
+        let mut tokens = Tokens::new(entry, &context.origin);
         if !entry.indented {
-            self.owner = Some(below_apex(tokens.scan_name()?, self.apex)?);
+            context.owner = Some(below_apex(tokens.scan_name()?, apex)?);
         }
-        let Some(owner) = &self.owner else {
+        let Some(owner) = &context.owner else {
             return Err(Reason::syntax("the first record is indented, and so has no name"));
         };
         let (ttl, rtype) = ttl_and_type(&mut tokens)?;
-        (self.last_ttl, self.last_type) = (ttl.or(self.last_ttl), Some(rtype));
+        (context.last_ttl, self.last_type) = (ttl.or(context.last_ttl), Some(rtype));
+        self.starts_with_ttl |= self.records.is_empty() && ttl.is_some();
         let (contents, line) = (&mut self.contents, entry.line);
         if let Err(reason) = swallowed::check(rtype, &tokens) {
             contents.swallowed.get_or_insert(reason.at(line));
         }
         if is_leftover(owner, rtype) {
             *contents.dropped.entry(rtype).or_default() += 1;
-            contents.signatures.take(line, owner, self.apex, rtype, tokens.clone());
-            if !self.is_export {
-                contents.chain.take(
-                    &[owner, self.apex.as_slice()].concat(),
-                    rtype,
-                    &mut tokens,
-                    line,
-                );
+            contents.signatures.take(line, owner, apex, rtype, tokens.clone());
+            if !context.is_export {
+                contents.chain.take(&[owner, apex.as_slice()].concat(), rtype, &mut tokens, line);
             }
             return Ok(());
         }
         // Rule: only an entry that can be read to its end is passed over. Any other may hold further records.
-        let is_lenient = self.on_unusable == OnUnusable::List;
+        let is_lenient = on_unusable == OnUnusable::List;
         let unusable = |reason| {
-            let name = Name::from_octets([owner, self.apex.as_slice()].concat().into());
+            let name = Name::from_octets([owner, apex.as_slice()].concat().into());
             Unusable { name: name.expect("it was read as a name"), line, reason }
         };
-        match check_supported(owner, rtype).and_then(|()| Ok(names::check(owner, self.apex.len())?))
-        {
+        match check_supported(owner, rtype).and_then(|()| Ok(names::check(owner, apex.len())?)) {
             Err(reason) if is_lenient => {
                 tokens.allow_all_spellings(rtype);
                 rdata::scan(rtype, &mut tokens)?;
@@ -175,7 +253,7 @@ impl Reader<'_> {
             }
             verdict => verdict?,
         }
-        if self.mnemonics == Mnemonics::Read {
+        if mnemonics == Mnemonics::Read {
             tokens.allow_all_spellings(rtype);
         }
         self.rdata.clear();
@@ -187,13 +265,13 @@ impl Reader<'_> {
             }
             verdict => verdict?,
         }
-        if rtype == Rtype::SOA && self.last_ttl.or(self.default_ttl).is_none() {
+        if rtype == Rtype::SOA && context.last_ttl.or(context.default_ttl).is_none() {
             // Files older than $TTL (RFC 2308 section 4) rely on the SOA's last field.
-            self.last_ttl = self.rdata.last_chunk().copied().map(u32::from_be_bytes);
+            context.last_ttl = self.rdata.last_chunk().copied().map(u32::from_be_bytes);
         }
-        let ttl = ttl.or(self.default_ttl).or(self.last_ttl).ok_or(Reason::NoTtl)?;
+        let ttl = ttl.or(context.default_ttl).or(context.last_ttl).ok_or(Reason::NoTtl)?;
         if let Err(why) = loadable::check_data(rtype, &self.rdata) {
-            match is_lenient && !self.is_export {
+            match is_lenient && !context.is_export {
                 true => contents.unusable.push(unusable(why.into())),
                 false => _ = contents.unloadable.get_or_insert(Reason::from(why).at(line)),
             }

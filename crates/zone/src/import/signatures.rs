@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use domain::base::iana::Rtype;
-use rayon::prelude::*;
 
 use super::rdata;
 use super::scan::Tokens;
@@ -14,7 +13,8 @@ use crate::draft::CLUSTER_KEY_PREFIX;
 use crate::leaf::{MAX_SIGNING_KEYS, Rrset, Signer};
 use crate::seal::SEAL_LABEL;
 use crate::{
-    DNSKEY_TTL_S, Draft, Leaf, Name, Node, Place, PublicKey, Seal, Validity, ZoneKey, loadable,
+    DNSKEY_TTL_S, Delegation, Draft, Leaf, Name, Node, Place, PublicKey, Seal, Validity, ZoneKey,
+    loadable,
 };
 
 /// Where an RRSIG's times stand in its data (RFC 4034 section 3.1).
@@ -60,20 +60,32 @@ impl Signatures {
         }
     }
 
+    /// Adds those of the file's next piece.
+    pub fn append(&mut self, later: Self) {
+        self.dnskeys.extend(later.dnskeys);
+        if !later.seal.is_empty() {
+            self.seal = later.seal;
+        }
+        for (rrset, rrsigs) in later.rrsigs {
+            self.rrsigs.entry(rrset).or_default().extend(rrsigs);
+        }
+    }
+
     /// Whether the key that sealed the file has signed every RRset outside the delegations.
     /// An unloadable delegation passes only if the file `ends_as_export`, since no key signs glue.
-    pub fn cover(&self, zone: &Draft, leaves: &[&[u8]], ends_as_export: bool) -> bool {
+    pub fn cover(&self, zone: &Draft, ends_as_export: bool) -> bool {
         let Some(key) = self.key_of_seal(zone.origin()) else { return false };
         let signer = Signer::with(zone.origin().clone(), key.id());
-        leaves.par_iter().all(|value| {
-            let leaf = Leaf::new(value);
+        let is_covered = |leaf: Leaf| {
             if leaf.is_delegation() {
                 return ends_as_export
-                    || matches!(zone.find(&Node::decode(value).name), Place::Delegation { delegation, .. }
-                        if loadable::check_counts(&delegation.records).is_ok());
+                    || loadable::check_counts(&Delegation::decode(leaf.bytes()).records).is_ok();
             }
             super::chain::types_in_file(leaf).all(|rtype| self.verify(&key, &signer, leaf, rtype))
-        })
+        };
+        zone.read_in_parts(|leaves| leaves.filter(|it| !is_covered(*it)).count())
+            .iter()
+            .all(|it| *it == 0)
     }
 
     /// Each delegation and host below it whose address is signed. No cluster signs glue.

@@ -1,20 +1,24 @@
-//! All records of a zone file, packed into tables and sorted by name.
+//! The records of a zone file, packed into tables and sorted by name.
 //!
-//! Records may come in any order, so no leaf is known before the file ends. Packed, they take
-//! less memory than the text did. There are many tables, so that each can be freed once its leaves are made.
+//! Records may come in any order, so no leaf is known before the file ends. There is a table for each
+//! [part](super::spill), and only a few are in memory at a time.
+//!
+//! ```text
+//! table = run*
+//! run   = length:1 path row* 0x00
+//! row   = 0x01 line:8 type:2 ttl:4 length:2 rdata
+//! ```
 
-use std::collections::HashMap;
 use std::ops::Range;
 
+use bytes::BufMut;
 use domain::base::iana::Rtype;
 use rayon::slice::ParallelSliceMut;
 
-use super::buffer::Buffer;
+use super::spill::{Batch, part_of};
+use crate::names::labels;
 
-/// The labels of a name in wire form, each with its length byte.
-pub(crate) fn labels(mut wire: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || wire.split_off(..1 + usize::from(*wire.first()?)))
-}
+const END_OF_RUN: u8 = 0;
 
 /// Appends the labels of `wire` to `out`, last first. This turns a name into a path and back.
 pub(super) fn push_reversed(wire: &[u8], out: &mut Vec<u8>) {
@@ -34,69 +38,56 @@ pub(super) struct Row<'a> {
     pub rdata: &'a [u8],
 }
 
-/// Records that follow each other in the file and have one name. In the buffer: the length of
-/// the path, the path, the rows.
+/// Records that follow each other in the file and have one name.
 pub(super) struct Run(Range<usize>);
 
-/// A name just below the apex is in one table with all names below it.
+/// The bytes of tables that are being filled. A name just below the apex is in one with all names below it.
 #[derive(Default)]
 pub(super) struct Tables {
-    pub apex: Table,
-    pub below: HashMap<u8, Table>,
+    pub apex: Vec<u8>,
+    pub below: Batch,
     /// That of the record that was pushed last.
-    pub last_owner: Vec<u8>,
+    pub last_owner: Option<Vec<u8>>,
 }
 
 impl Tables {
     /// `owner` is the labels below the apex, in wire form.
     pub fn push(&mut self, owner: &[u8], row: Row) {
-        owner.clone_into(&mut self.last_owner);
-        self.of_last_owner().push(owner, row);
-    }
-
-    pub fn of_last_owner(&mut self) -> &mut Table {
-        match labels(&self.last_owner).last() {
-            Some(top) => self.below.entry(crc32fast::hash(top) as u8).or_default(),
-            None => &mut self.apex,
+        let table = match owner {
+            [] => &mut self.apex,
+            _ => self.below.entry(part_of(owner)).or_default(),
+        };
+        if self.last_owner.as_deref() == Some(owner) {
+            table.pop();
+        } else {
+            table.put_u8(owner.len() as u8);
+            push_reversed(owner, table);
+            owner.clone_into(self.last_owner.get_or_insert_default());
         }
+        table.put_u8(1);
+        table.put_u64_le(row.line);
+        table.put_u16_le(row.rtype.to_int());
+        table.put_u32_le(row.ttl);
+        table.put_u16_le(row.rdata.len() as u16);
+        table.put_slice(row.rdata);
+        table.put_u8(END_OF_RUN);
     }
 }
 
-#[derive(Default)]
 pub(super) struct Table {
-    bytes: Buffer,
-    runs: Vec<Run>,
-    /// That of the record that was pushed last.
-    last_owner: Vec<u8>,
+    pub bytes: Vec<u8>,
 }
 
 impl Table {
-    fn push(&mut self, owner: &[u8], row: Row) {
-        let start = match self.runs.pop_if(|_| owner == self.last_owner) {
-            Some(run) => run.0.start,
-            None => self.start_run(owner),
-        };
-        self.bytes.push(&row.line.to_le_bytes());
-        self.bytes.push(&row.rtype.to_int().to_le_bytes());
-        self.bytes.push(&row.ttl.to_le_bytes());
-        self.bytes.push(&(row.rdata.len() as u16).to_le_bytes());
-        self.bytes.push(row.rdata);
-        self.runs.push(Run(start..self.bytes.len()));
-    }
-
-    fn start_run(&mut self, owner: &[u8]) -> usize {
-        let start = self.bytes.len();
-        self.last_owner.clear();
-        push_reversed(owner, &mut self.last_owner);
-        self.bytes.push(&[owner.len() as u8]);
-        self.bytes.push(&self.last_owner);
-        owner.clone_into(&mut self.last_owner);
-        start
-    }
-
-    /// Takes out the runs, sorted so that each name comes right before all the names below it.
-    pub fn sorted_runs(&mut self) -> Vec<Run> {
-        let mut runs = std::mem::take(&mut self.runs);
+    /// Its runs, sorted so that each name comes right before all the names below it.
+    pub fn sorted_runs(&self) -> Vec<Run> {
+        let (mut runs, mut start) = (Vec::new(), 0);
+        while let Some(length) = self.bytes.get(start) {
+            let mut rest = &self.bytes[start + 1 + usize::from(*length)..];
+            while take_row(&mut rest).is_some() {}
+            let end = self.bytes.len() - rest.len();
+            runs.push(Run(std::mem::replace(&mut start, end)..end));
+        }
         runs.par_sort_unstable_by(|a, b| (self.path(a), a.0.start).cmp(&(self.path(b), b.0.start)));
         runs
     }
@@ -108,14 +99,17 @@ impl Table {
 
     pub fn rows(&self, run: &Run) -> impl Iterator<Item = Row<'_>> {
         let mut rest = &self.bytes[run.0.start + 1 + self.path(run).len()..run.0.end];
-        std::iter::from_fn(move || {
-            let line = u64::from_le_bytes(take(&mut rest)?);
-            let rtype = Rtype::from_int(u16::from_le_bytes(take(&mut rest)?));
-            let ttl = u32::from_le_bytes(take(&mut rest)?);
-            let len = u16::from_le_bytes(take(&mut rest)?);
-            Some(Row { line, rtype, ttl, rdata: rest.split_off(..usize::from(len))? })
-        })
+        std::iter::from_fn(move || take_row(&mut rest))
     }
+}
+
+fn take_row<'a>(rest: &mut &'a [u8]) -> Option<Row<'a>> {
+    rest.split_off_first().filter(|tag| **tag != END_OF_RUN)?;
+    let line = u64::from_le_bytes(take(rest)?);
+    let rtype = Rtype::from_int(u16::from_le_bytes(take(rest)?));
+    let ttl = u32::from_le_bytes(take(rest)?);
+    let len = u16::from_le_bytes(take(rest)?);
+    Some(Row { line, rtype, ttl, rdata: rest.split_off(..usize::from(len))? })
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {

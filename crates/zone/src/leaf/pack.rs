@@ -40,7 +40,7 @@ pub(crate) struct Pieces<B> {
 }
 
 impl Pieces<Vec<u8>> {
-    /// Takes the pieces of `value`, which may be any bytes. None if it is no signed delegation of
+    /// Takes the pieces of `value`, which may be any bytes. None if it is no delegation of
     /// the usual size, or if its link is not to `next`. The caller checks its [key](Pieces::key).
     pub fn split(&mut self, value: &[u8], next: &Key) -> Option<Pieces<&[u8]>> {
         let leaf = Leaf::checked(Some(value).filter(|it| it.len() <= MAX_PACKED_BYTES)?)?;
@@ -54,7 +54,7 @@ impl Pieces<Vec<u8>> {
         put_short(&mut self.shape, bitmap)?;
         put_short(&mut self.own, label)?;
         put_varint(&mut self.own, leaf.owner().0 as usize);
-        self.put_signature(Some(leaf.nsec3_signature()?));
+        self.put_signature(leaf.nsec3_signature());
         self.shape.put_u8(leaf.rrset_count().try_into().ok()?);
         for rrset in leaf.rrsets() {
             self.shape.put_u16(rrset.rtype.to_int());
@@ -124,11 +124,23 @@ impl Pieces<&[u8]> {
     #[inline]
     pub fn key(shape: &[u8], mut own: &[u8]) -> Option<Key> {
         let label = own.split_off(..1 + usize::from(*own.first()?))?;
-        let (parent, mut name) = (short(&mut shape.get(5..)?)?, [0; 255]);
-        let name = name.get_mut(..label.len() + parent.len())?;
-        name[..label.len()].copy_from_slice(label);
-        name[label.len()..].copy_from_slice(parent);
-        Some(nsec3::hash(name))
+        let parent = short(&mut shape.get(5..)?)?;
+        u8::try_from(label.len() + parent.len()).ok()?;
+        Some(nsec3::hash_joined(label, parent))
+    }
+
+    /// Whether `value`, which was joined from them, is a leaf with one NS set and no glue, whose first
+    /// server lies outside its own name. What such a leaf has of its own has no bearing on the other two
+    /// pieces. So if each of those has come out of a plain leaf, this one splits into them too.
+    #[inline]
+    pub fn is_plain(&self, value: &[u8]) -> bool {
+        let ([1..=u8::MAX, ALL, hosts @ ..], Some(leaf)) = (self.servers, Leaf::checked(value))
+        else {
+            return false;
+        };
+        short(&mut { hosts }).is_some_and(|first| !first.ends_with(leaf.name()))
+            && leaf.rrsets().filter(|it| it.rtype == Rtype::NS).count() == 1
+            && leaf.encoded_glue().is_empty()
     }
 
     /// Appends the leaf. The pieces may be any bytes, so the result counts only if it splits into them.
@@ -178,7 +190,7 @@ impl Pieces<&[u8]> {
             out.put_u16(length.into());
             out.put_slice(self.own.split_off(..usize::from(length))?);
         }
-        Some(())
+        self.own.is_empty().then_some(())
     }
 
     #[inline]

@@ -247,6 +247,26 @@ impl Bucket {
         }
     }
 
+    /// An entry, of which no copy is kept. To unpack it takes the key of the `next` record, which spares
+    /// the next call that hash.
+    #[inline]
+    pub fn read<'a>(
+        &'a self,
+        index: usize,
+        next: &mut Option<(Origin<'a>, Key)>,
+    ) -> (Key, Cow<'a, [u8]>) {
+        let lend = |(key, value): (&Key, &'a [u8])| (*key, value.into());
+        let Some(origin @ (mapping, record)) = self.origin(index) else {
+            return lend(self.own(index));
+        };
+        mapping.whole(record).map(lend).unwrap_or_else(|| {
+            let known = next.filter(|((of, at), _)| Arc::ptr_eq(of, mapping) && *at == record);
+            let key = known.map_or_else(|| self.key(index), |(_, key)| key);
+            let (_, after) = next.insert(((mapping, record + 1), self.key_after(index, origin)));
+            (key, mapping.unpack(record, &[], after).into())
+        })
+    }
+
     /// An entry, whose `key` may be known. If it has to be unpacked, that becomes the next one's.
     #[inline]
     pub fn pair<'a>(
@@ -269,15 +289,61 @@ impl Bucket {
         range: Range<usize>,
         arena: &'a Arena,
     ) -> impl ExactSizeIterator<Item = Entry<'a>> {
-        let hashes: &[Hash] = match self {
-            Bucket::Heap { bytes, .. } => bytes[self.size_bytes()..].as_chunks().0,
-            _ => &[],
-        };
-        let mut next_key = None;
+        let (hashes, mut next_key) = (self.hashes(), None);
         range.map(move |index| {
             let (key, value) = self.pair(index, &mut next_key, arena);
             Entry { key, value, hash: hashes.get(index), origin: self.origin(index) }
         })
+    }
+
+    /// Appends the entries that lie in a packed segment, for [`Self::entries_with`]. Each is its
+    /// [row](row) and its value.
+    pub fn unpack(&self, out: &mut Vec<u8>) {
+        let mut known = None;
+        for index in (0..self.len()).filter(|_| self.unpacked_bytes() > 0) {
+            let known_key = known.take().filter(|_| matches!(self, Bucket::Packed { .. }));
+            let Some(origin @ (mapping, record)) = self.origin(index) else { continue };
+            let start = out.len();
+            out.extend(row(&known_key.unwrap_or_else(|| self.key(index)), 0));
+            match mapping.whole(record) {
+                Some((_, value)) => out.extend_from_slice(value),
+                None => {
+                    mapping.unpack_into(record, known.insert(self.key_after(index, origin)), out)
+                }
+            }
+            let length = (out.len() - start - size_of::<Row>()) as u32;
+            out[start + size_of::<Key>()..][..4].copy_from_slice(&length.to_le_bytes());
+        }
+    }
+
+    /// The most that [`Self::unpack`] appends.
+    pub fn unpacked_bytes(&self) -> usize {
+        match self {
+            Bucket::Heap { .. } | Bucket::Mapped { .. } => 0,
+            Bucket::Packed { .. } | Bucket::Patched { .. } => self.size_bytes(),
+        }
+    }
+
+    /// All its entries. It takes those that it has [`unpacked`](Self::unpack) off the front.
+    pub fn entries_with<'a>(&'a self, unpacked: &mut &'a [u8]) -> impl Iterator<Item = Entry<'a>> {
+        let hashes = self.hashes();
+        (0..self.len()).map(move |index| {
+            let origin = self.origin(index);
+            let take = |_| {
+                let row = unpacked.split_off(..size_of::<Row>())?.try_into().ok()?;
+                Some((key_of(row), unpacked.split_off(..end_of(row))?))
+            };
+            let (key, value) = origin.and_then(take).unwrap_or_else(|| self.own(index));
+            Entry { key, value, hash: hashes.get(index), origin }
+        })
+    }
+
+    /// Those of its leaves, if it keeps them.
+    fn hashes(&self) -> &[Hash] {
+        match self {
+            Bucket::Heap { bytes, .. } => bytes[self.size_bytes()..].as_chunks().0,
+            _ => &[],
+        }
     }
 
     /// How many keys are less than `key`, and whether the next one is `key`.

@@ -6,7 +6,7 @@
 
 use std::io::{self, Read, Write};
 
-use super::image::{self, CHUNK_BYTES, Row};
+use super::image::{self, Flaw, Keep, Row};
 use super::span::Span;
 use super::{EMPTY_HASH, Hash, Prefix, Subtree, Trie, hash};
 
@@ -16,8 +16,6 @@ const DIGEST_BYTES: usize = 8;
 const MAX_DEPTH: usize = 21;
 /// A row for each part of a summary, and room for those that are cut further.
 const MAX_ROWS: usize = 3 << (MAX_DEPTH - 1);
-/// A chunk exceeds the usual size only if it has one entry. None comes near this, in the zone or the books.
-const MAX_ENTRY_BYTES: u64 = 16 << 20;
 
 /// The start of the hash of each prefix of one length, in their order.
 pub struct Summary(Vec<u8>);
@@ -85,6 +83,9 @@ pub enum DownloadError {
     /// The source has lied.
     #[error("its zone does not match its seal")]
     Mismatch,
+    /// The source is not to blame.
+    #[error(transparent)]
+    Keep(io::Error),
 }
 
 /// What has been received so far. Each part is of some genuine version.
@@ -95,12 +96,19 @@ pub struct Download {
     depth: usize,
     received_bytes: u64,
     progress: Option<Box<dyn FnMut(f64) + Send>>,
+    keep: Option<Keep>,
 }
 
 impl Download {
     /// One that tells `progress`, at each sound chunk, which fraction of all keys lies before it.
     pub fn with_progress(progress: impl FnMut(f64) + Send + 'static) -> Self {
         Self { progress: Some(Box::new(progress)), ..Self::default() }
+    }
+
+    /// One that lets `keep` take a large zone off the heap, but for about 11 bytes a name.
+    #[must_use]
+    pub fn keeping(self, keep: Keep) -> Self {
+        Self { keep: Some(keep), ..self }
     }
 
     /// The size of all chunks that have been found sound.
@@ -116,8 +124,7 @@ impl Download {
         (!self.held.is_empty()).then_some(Summary(digests))
     }
 
-    /// Reads an image and not a byte more. No chunk is read unless its root `is_trusted`, and a
-    /// false one costs no more memory than a chunk of the usual size or one large entry can.
+    /// Reads an image and not a byte more. No chunk is read unless its root `is_trusted`.
     pub fn read_from(
         &mut self,
         mut reader: impl Read,
@@ -126,34 +133,31 @@ impl Download {
         let (salt, rows) = image::read_table::<MAX_ROWS>(&mut reader)?;
         let mut rest = rows.as_slice();
         let root = add_up(Prefix::ALL, &mut rest, &mut |_| {}).filter(|_| rest.is_empty());
-        let is_modest = rows.iter().all(|row| row.length_bytes <= MAX_ENTRY_BYTES);
-        if !(is_modest && root.as_ref().is_some_and(is_trusted)) {
+        if !root.as_ref().is_some_and(is_trusted) {
             return Err(DownloadError::Mismatch);
         }
         add_up(Prefix::ALL, &mut rows.as_slice(), &mut |empty| {
             self.held = self.held.graft(Trie::default().subtree(empty));
         });
-        for row in &rows {
-            if row.length_bytes > 0 {
-                let chunk = image::read_chunk(&mut reader, row)?;
-                if !Subtree::is_within(CHUNK_BYTES, &chunk) {
-                    return Err(DownloadError::Mismatch);
-                }
-                let part = Subtree::decode(row.prefix, &chunk, salt).ok();
-                let part =
-                    part.filter(|it| it.hash() == row.hash).ok_or(DownloadError::Mismatch)?;
-                // Only a sound chunk shows that the salt is genuine.
-                self.held = self.held.with_salt(salt);
-                self.keep(part);
-                self.received_bytes += row.length_bytes;
-            }
-        }
+        let mut keep = self.keep.take();
+        let outcome = image::read_chunks(&mut reader, &rows, salt, keep.as_mut(), |part, bytes| {
+            // Only a sound chunk shows that the salt is genuine.
+            self.held = self.held.with_salt(salt);
+            self.hold(part);
+            self.received_bytes += bytes as u64;
+        });
+        self.keep = keep;
+        outcome.map_err(|flaw| match flaw {
+            Flaw::Read(error) => DownloadError::Read(error),
+            Flaw::Unsound(_) => DownloadError::Mismatch,
+            Flaw::Keep(error) => DownloadError::Keep(error),
+        })?;
         (Some(self.held.root()) == root).then(|| self.held.clone()).ok_or(DownloadError::Mismatch)
     }
 
     /// Keys are hashes, so a part tells how many there are in all. The summary gets one digest for
     /// every two to four, and so a change costs the next source about as many entries.
-    fn keep(&mut self, part: Subtree) {
+    fn hold(&mut self, part: Subtree) {
         let prefix = part.prefix();
         if let Some(progress) = &mut self.progress {
             progress(f64::from(prefix.first()[0]) / 256.0);
@@ -185,7 +189,7 @@ fn add_up(prefix: Prefix, rows: &mut &[Row], note_empty: &mut impl FnMut(Prefix)
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{image::CHUNK_BYTES, *};
 
     /// Such as a provider's leaf, or a digest in the books.
     #[test]

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::prefix::bit;
-use super::{EMPTY_HASH, Hash, KEY_BITS, Prefix, Subtree, Trie, hash, read_at_most};
+use super::transfer::take_entry;
+use super::{EMPTY_HASH, Hash, KEY_BITS, Key, Prefix, Subtree, Trie, hash, read_at_most};
+use crate::leaf::Salt;
 
 /// The entries under a prefix, and the hashes beside the way down to them, the highest first.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,12 +29,37 @@ impl Excerpt {
     }
 
     /// Exactly the entries under `prefix` of the trie with this `root`, unless it is false.
+    ///
+    /// Rule: no node is built before the root has matched, since a liar's keys can make them large.
     pub fn verify(&self, root: &Hash, prefix: Prefix) -> Option<Trie> {
         let (key, depth) = (prefix.first(), self.siblings.len());
-        let part = Subtree::decode(Prefix::new(&key, depth), &self.chunk, None).ok()?;
-        let is_true =
-            depth <= prefix.bits() && hash::climb(part.hash(), &key, &self.siblings) == *root;
-        is_true.then(|| Trie::default().graft(Trie::default().graft(part).subtree(prefix)))
+        let (within, mut rest) = (Prefix::new(&key, depth), &self.chunk[..]);
+        let hash = hash_under(within, &mut rest).filter(|_| rest.is_empty())?;
+        (depth <= prefix.bits() && hash::climb(hash, &key, &self.siblings) == *root)
+            .then_some(())?;
+        let part = Subtree::decode(within, &self.chunk, None).ok()?;
+        Some(Trie::default().graft(Trie::default().graft(part).subtree(prefix)))
+    }
+
+    /// What `trie`, which may have a salt, has under one `key`.
+    pub fn of_entry(trie: &Trie, key: &Key) -> Self {
+        Self::of(trie, Prefix::new(key, KEY_BITS))
+    }
+
+    /// The value of `key` in the trie with this `root` and `salt`, or that it has none, unless it is false.
+    pub fn verify_entry(
+        &self,
+        root: &Hash,
+        key: &Key,
+        salt: Option<Salt>,
+    ) -> Option<Option<Vec<u8>>> {
+        let mut rest = &self.chunk[..];
+        let entry = take_entry(&mut rest);
+        rest.is_empty().then_some(())?;
+        let part =
+            Subtree::decode(Prefix::new(key, self.siblings.len()), &self.chunk, salt).ok()?;
+        (hash::climb(part.hash(), key, &self.siblings) == *root)
+            .then(|| entry.filter(|it| it.key == key).map(|it| it.value.into()))
     }
 
     /// Whether this excerpt of `prefix` also proves that nothing lies under `other`, which is outside it.
@@ -44,6 +71,19 @@ impl Excerpt {
             None => self.verify(root, other).is_some_and(|it| it.is_empty()),
         }
     }
+}
+
+/// Takes the entries under `prefix` off the front of `chunk`, and hashes them where they lie.
+fn hash_under(prefix: Prefix, chunk: &mut &[u8]) -> Option<Hash> {
+    let within = |rest: &mut _| take_entry(rest).filter(|entry| prefix.contains(entry.key));
+    let mut rest = *chunk;
+    let Some(first) = within(&mut rest) else { return Some(EMPTY_HASH) };
+    if within(&mut { rest }).is_none() {
+        *chunk = rest;
+        return Some(hash::leaf(first.key, first.value));
+    }
+    let [left, right] = prefix.halves()?;
+    Some(hash::inner(&hash_under(left, chunk)?, &hash_under(right, chunk)?))
 }
 
 #[cfg(test)]

@@ -31,6 +31,7 @@ pub(super) fn inner(left: &Hash, right: &Hash) -> Hash {
 pub(super) fn leaves(entries: &[Entry], scheme: Scheme) -> Vec<Hash> {
     let unknown = || entries.iter().filter(|entry| entry.hash.is_none());
     let hashes = match scheme {
+        _ if unknown().next().is_none() => Vec::new(),
         None => {
             let messages: Vec<Message> = unknown().map(|entry| [entry.key, entry.value]).collect();
             keyed_each(LEAF_HASH_KEY, &messages)
@@ -50,7 +51,8 @@ pub(super) fn leaves(entries: &[Entry], scheme: Scheme) -> Vec<Hash> {
         return hashes;
     }
     let mut hashes = hashes.into_iter();
-    entries.iter().map_while(|entry| entry.hash.copied().or_else(|| hashes.next())).collect()
+    let hash = |entry: &Entry| entry.hash.copied().or_else(|| hashes.next()).expect("one for each");
+    entries.iter().map(hash).collect()
 }
 
 /// As [`inner`], for many at once.

@@ -4,7 +4,7 @@
 //! "septtrie"  format: u32  in format 2, the salt: 32 bytes  rows: u32
 //! for each chunk:  prefix: 21 bytes  hash: 32 bytes  length: u64
 //! BLAKE3 of all the above
-//! the chunks, in that order
+//! the chunks, in that order. In format 2 each is packed, and follows the length that it then has: u32
 //! ```
 //!
 //! Numbers are little-endian. The table comes first so that chunks can be checked side by side. An
@@ -13,6 +13,8 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rayon::prelude::*;
 
 use super::hash::read_at_most;
 use super::{Hash, Prefix, Salt, Subtree, Trie};
@@ -24,7 +26,19 @@ pub(super) const CHUNK_BYTES: usize = 256 << 10;
 /// Room for more than 100 GB.
 const MAX_ROWS: usize = 1 << 20;
 /// How much is read ahead of the threads that decode it.
-const READ_AHEAD_BYTES: u64 = 32 << 20;
+const READ_AHEAD_BYTES: usize = 32 << 20;
+/// A chunk exceeds the usual size only if it has one entry. None comes near this, in the zone or the books.
+const MAX_CHUNK_BYTES: u64 = 16 << 20;
+
+/// Gives the same bytes, which may now lie in a mapped file.
+pub type Keep = Box<dyn FnMut(Vec<u8>) -> io::Result<Bytes> + Send>;
+
+/// Why the chunks of an image were not read to their end.
+pub(super) enum Flaw {
+    Read(io::Error),
+    Unsound(Prefix),
+    Keep(io::Error),
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Row {
@@ -53,20 +67,22 @@ impl Trie {
         writer.write_all(&table)?;
         writer.write_all(blake3::hash(&table).as_bytes())?;
         let mut with_chunk = rows.iter().filter(|row| row.length_bytes > 0);
-        with_chunk.try_for_each(|row| writer.write_all(&self.chunk(row.prefix)))
+        with_chunk.try_for_each(|row| {
+            let part = self.part(row.prefix);
+            let length = self.salt.map(|_| (part.len() as u32).to_le_bytes());
+            writer.write_all(&[length.as_slice().as_flattened(), &part].concat())
+        })
     }
 
     /// Reads an image and not a byte more, and hashes it anew on all cores.
     pub fn read_from(mut reader: impl Read) -> io::Result<Trie> {
         let (salt, rows) = read_table::<MAX_ROWS>(&mut reader)?;
         let mut trie = Trie::default().with_salt(salt);
-        for wave in waves(&rows) {
-            for (row, subtree) in wave.iter().zip(read_chunks(&mut reader, wave, salt)?) {
-                let damaged = || invalid(format!("the image's chunk {} is damaged", row.prefix));
-                trie = trie.graft(subtree.ok_or_else(damaged)?);
-            }
+        match read_chunks(&mut reader, &rows, salt, None, |part, _| trie = trie.graft(part)) {
+            Ok(()) => Ok(trie),
+            Err(Flaw::Read(error) | Flaw::Keep(error)) => Err(error),
+            Err(Flaw::Unsound(at)) => Err(invalid(format!("the image's chunk {at} is damaged"))),
         }
-        Ok(trie)
     }
 }
 
@@ -100,43 +116,70 @@ pub(super) fn read_table<const LIMIT: usize>(
     Ok((salt, rows))
 }
 
-/// Groups the rows so that no group but for its last chunk exceeds `READ_AHEAD_BYTES`.
-fn waves(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
-    let mut bytes = 0_u64;
-    rows.split_inclusive(move |row| {
-        bytes = bytes.saturating_add(row.length_bytes);
-        bytes >= READ_AHEAD_BYTES && std::mem::take(&mut bytes) > 0
-    })
-}
-
-/// Reads on this thread while others decode. A chunk that is unsound is `None`.
-fn read_chunks(
+/// Checks the chunks of `rows` on all cores, and gives the sound ones to `take` in order, each with its
+/// length. Packed ones then lie where `keep` has put them, or else on the heap.
+///
+/// Rule: it reads no further ahead than it has found sound, so a false image costs little memory.
+pub(super) fn read_chunks(
     reader: &mut impl Read,
     rows: &[Row],
     salt: Option<Salt>,
-) -> io::Result<Vec<Option<Subtree>>> {
-    let mut subtrees = vec![None; rows.len()];
-    rayon::in_place_scope(|scope| {
-        for (row, subtree) in rows.iter().zip(&mut subtrees) {
-            let chunk = read_chunk(reader, row)?;
-            scope.spawn(move |_| {
-                let decoded = Subtree::decode(row.prefix, &chunk, salt).ok();
-                *subtree = decoded.filter(|subtree| subtree.hash() == row.hash);
-            });
+    keep: Option<&mut Keep>,
+    mut take: impl FnMut(Subtree, usize),
+) -> Result<(), Flaw> {
+    let mut rows = rows.iter().filter(|row| row.length_bytes > 0).peekable();
+    let (mut keep, mut sound_bytes) = (keep.filter(|_| salt.is_some()), 0);
+    while rows.peek().is_some() {
+        let (mut wave, mut places, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
+        while outcome.is_ok()
+            && wave.len() <= sound_bytes.min(READ_AHEAD_BYTES)
+            && let Some(row) = rows.next()
+        {
+            let start = wave.len();
+            outcome = read_chunk(reader, row, salt.is_some(), &mut wave);
+            places.extend(outcome.is_ok().then_some((row, start..wave.len())));
         }
-        io::Result::Ok(())
-    })?;
-    Ok(subtrees)
+        let is_kept = keep.is_some();
+        let wave = match &mut keep {
+            Some(keep) => keep(wave).map_err(Flaw::Keep)?,
+            None => wave.into(),
+        };
+        let check = |(row, place): &(&Row, std::ops::Range<usize>)| {
+            // On the heap, one chunk that is still in use must not hold all of its wave.
+            let bytes = wave.slice(place.clone());
+            let bytes =
+                if is_kept || salt.is_none() { bytes } else { Bytes::copy_from_slice(&bytes) };
+            Subtree::receive((row.prefix, row.hash), bytes, salt, CHUNK_BYTES)
+        };
+        let parts: Vec<_> = places.par_iter().map(check).collect();
+        for ((row, place), part) in places.iter().zip(parts) {
+            take(part.ok_or(Flaw::Unsound(row.prefix))?, place.len());
+            sound_bytes += place.len();
+        }
+        outcome?;
+    }
+    Ok(())
 }
 
-pub(super) fn read_chunk(reader: &mut impl Read, row: &Row) -> io::Result<Vec<u8>> {
-    // The length may be a lie, so memory is taken only as the bytes arrive.
-    let mut chunk = Vec::with_capacity(row.length_bytes.min(CHUNK_BYTES as u64) as usize);
-    if reader.take(row.length_bytes).read_to_end(&mut chunk)? as u64 != row.length_bytes {
-        let message = format!("the image ends inside its chunk {}", row.prefix);
-        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+fn read_chunk(
+    reader: &mut impl Read,
+    row: &Row,
+    is_packed: bool,
+    out: &mut Vec<u8>,
+) -> Result<(), Flaw> {
+    let length = match is_packed {
+        true => u32::deserialize_reader(reader).map_err(Flaw::Read)?.into(),
+        false => row.length_bytes,
+    };
+    if length > MAX_CHUNK_BYTES {
+        return Err(Flaw::Unsound(row.prefix));
     }
-    Ok(chunk)
+    // The length may be a lie, so memory is taken only as the bytes arrive.
+    if reader.take(length).read_to_end(out).map_err(Flaw::Read)? as u64 != length {
+        let message = format!("the image ends inside its chunk {}", row.prefix);
+        return Err(Flaw::Read(io::Error::new(io::ErrorKind::UnexpectedEof, message)));
+    }
+    Ok(())
 }
 
 fn invalid(message: String) -> io::Error {

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use super::Key;
 
-/// So about one absent key in this many passes.
+/// So at most one absent key in this many passes. A new filter has twice as many, to grow into.
 const BITS_PER_KEY: usize = 16;
 
 #[derive(Clone, Debug, Default)]
@@ -12,12 +12,22 @@ pub(super) struct KeyFilter(Vec<u64>);
 
 impl KeyFilter {
     pub fn of<'a>(keys: impl ExactSizeIterator<Item = &'a Key>) -> Self {
-        let mut filter = Self(vec![0; (keys.len() * BITS_PER_KEY).div_ceil(64)]);
-        for key in keys {
-            let (word, bit) = filter.place(key);
-            filter.0[word] |= bit;
-        }
+        let mut filter = Self(vec![0; (2 * keys.len() * BITS_PER_KEY).div_ceil(64)]);
+        filter.add(keys);
         filter
+    }
+
+    /// Whether it suits so many keys in all.
+    pub fn has_room_for(&self, keys: usize) -> bool {
+        keys * BITS_PER_KEY <= 64 * self.0.len()
+    }
+
+    /// It must have room for them.
+    pub fn add<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
+        for key in keys {
+            let (word, bit) = self.place(key);
+            self.0[word] |= bit;
+        }
     }
 
     pub fn may_hold(&self, key: &Key) -> bool {

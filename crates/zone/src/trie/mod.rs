@@ -26,6 +26,7 @@
 
 mod arena;
 mod bucket;
+mod change;
 mod diff;
 mod download;
 mod excerpt;
@@ -43,6 +44,7 @@ mod rehash;
 mod segment;
 mod span;
 mod transfer;
+mod watch;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -59,16 +61,21 @@ pub use excerpt::Excerpt;
 use hash::Scheme;
 pub use hash::{EMPTY_HASH, Path};
 pub(crate) use hash::{LEAF_HASH_KEY, read_at_most};
+pub use image::Keep;
 use iter::Places;
 pub use memo::remember_hashes;
 use node::{Change, Place, Tree};
+pub(crate) use overlay::FastKey;
 pub use overlay::Overlay;
+pub use packed::write as pack;
 pub use prefetch::PREFETCH_KEYS;
 pub use prefix::Prefix;
 use segment::Catalog;
 pub use segment::{Reader, Segment};
 use span::Span;
-pub use transfer::{ChunkError, Outline, Subtree};
+pub use transfer::{ChunkError, MIN_PACKED_BYTES, Outline, Subtree, inner_hash};
+pub use watch::Reads;
+pub(crate) use watch::Watch;
 
 /// An NSEC3 hash, or any other 160 bits. Keys need not be evenly spread.
 pub type Key = [u8; 20];
@@ -137,7 +144,7 @@ impl Trie {
                 batch.iter().rev().map(|(key, value)| (key, Some(value.as_ref()))).collect();
             changes.sort_by_key(|change| change.0);
             changes.dedup_by_key(|change| change.0);
-            tree = Tree::of(tree.node.apply(0, &changes, None), 0, None);
+            tree = tree.apply(&changes, None);
         }
     }
 
@@ -213,8 +220,13 @@ impl Trie {
     /// The entries under `prefix` in order, of which the trie keeps no copies.
     pub fn scan(&self, prefix: Prefix) -> impl Iterator<Item = (Key, Cow<'_, [u8]>)> {
         let places = Places::new(&self.tree.node, &prefix.first());
-        let places = places.take(self.span(prefix).size().entries);
-        places.map(|(bucket, index)| (bucket.key(index), bucket.value(index)))
+        let (places, mut next) = (places.take(self.span(prefix).size().entries), None);
+        places.map(move |(bucket, index)| bucket.read(index, &mut next))
+    }
+
+    /// The keys from `key` on, its own included. It unpacks no value.
+    pub fn keys_from<'a>(&'a self, key: &Key) -> impl Iterator<Item = Key> + use<'a> {
+        Places::new(&self.tree.node, key).map(|(bucket, index)| bucket.key(index))
     }
 
     fn lend<'a>(&'a self, (bucket, index): Place<'a>) -> (&'a Key, &'a [u8]) {
@@ -239,6 +251,12 @@ impl Trie {
     /// The length of all entries as one chunk. In memory they take a little more.
     pub fn size_bytes(&self) -> u64 {
         self.tree.node.size().bytes as u64
+    }
+
+    /// What the entries under `prefix` take on the heap, outside any packed part or segment. It counts
+    /// whole buckets.
+    pub fn loose_bytes(&self, prefix: Prefix) -> usize {
+        self.only(prefix).tree.node.loose_bytes()
     }
 
     /// The hash of all entries.
@@ -268,13 +286,7 @@ impl Trie {
 
     /// The proof of [`Self::hash_of`] a prefix whose parent has several entries.
     pub fn prove_part(&self, prefix: Prefix) -> Path {
-        let mut span = self.span(Prefix::ALL);
-        let sibling = |depth| {
-            let (side, halves) = (prefix::bit(&prefix.first(), depth), span.halves());
-            span = halves[side];
-            self.hash(halves[1 - side])
-        };
-        Path::new((0..prefix.bits()).map(sibling).collect())
+        Path::of_part(prefix, |beside| self.hash_of(beside))
     }
 
     /// Whether more than one entry lies under `prefix`.

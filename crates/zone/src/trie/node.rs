@@ -10,15 +10,14 @@ use std::sync::Arc;
 use rayon::prelude::*;
 
 use super::arena::Arena;
-use super::bucket::{Bucket, Entry, as_numbers};
+use super::bucket::{Bucket, Entry};
 use super::hash::Scheme;
-use super::prefetch::PREFETCH_CHANGES;
 use super::{EMPTY_HASH, ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, rehash};
 
 /// The bits that one branch decides. It divides 8.
 pub(super) const STRIDE_BITS: usize = 4;
 pub(super) const FAN_OUT: usize = 1 << STRIDE_BITS;
-const MAX_BUCKET_ENTRIES: usize = 32;
+pub(super) const MAX_BUCKET_ENTRIES: usize = 32;
 /// Bounds what a change copies of its neighbours. A larger value gets a bucket to itself.
 const MAX_BUCKET_BYTES: usize = 16 << 10;
 /// Less work than this, such as a batch of the first signing, stays on its thread. The allocator
@@ -78,6 +77,18 @@ pub(super) struct Tree {
     pub hash: Hash,
 }
 
+/// A new node, and its hash if that is known. If not, it may have stale hashes.
+pub(super) struct Child {
+    pub node: Node,
+    pub hash: Option<Hash>,
+}
+
+impl From<Node> for Child {
+    fn from(node: Node) -> Child {
+        Child { node, hash: None }
+    }
+}
+
 /// `STRIDE_BITS` levels of the binary tree that defines the hash.
 #[derive(Clone)]
 pub(super) struct Branch {
@@ -101,6 +112,14 @@ impl Node {
             Node::Empty => Size::default(),
             Node::Bucket(bucket) => Size { entries: bucket.len(), bytes: bucket.size_bytes() },
             Node::Branch(branch) => branch.size,
+        }
+    }
+
+    pub fn loose_bytes(&self) -> usize {
+        match self {
+            Node::Bucket(Bucket::Heap { bytes, .. } | Bucket::Patched { bytes, .. }) => bytes.len(),
+            Node::Empty | Node::Bucket(_) => 0,
+            Node::Branch(branch) => branch.children.iter().map(Node::loose_bytes).sum(),
         }
     }
 
@@ -147,23 +166,8 @@ impl Node {
         }
     }
 
-    /// The result has stale hashes, until [`Tree::of`] takes it.
-    pub fn apply(&self, depth: usize, changes: &[Change], scheme: Scheme) -> Node {
-        let Node::Branch(branch) = self else {
-            return Node::build(depth, &merge(self.entries(&Arena::default()), changes), scheme);
-        };
-        let apply = |slot: usize, group: &[Change]| {
-            let (child, depth) = (&branch.children[slot], depth + STRIDE_BITS);
-            if changes.len() > PREFETCH_CHANGES {
-                child.prefetch_for_copying(depth, group);
-            }
-            child.apply(depth, group, scheme)
-        };
-        branch.with(depth, per_slot(changes, depth, scheme, |change| change.0, apply), scheme)
-    }
-
     /// `entries` are sorted, distinct, and agree in their first `depth` bits. The result has stale
-    /// hashes too.
+    /// hashes, until [`Tree::of`] takes it.
     pub fn build(depth: usize, entries: &[Entry], scheme: Scheme) -> Node {
         if entries.is_empty() {
             return Node::Empty;
@@ -172,7 +176,7 @@ impl Node {
         if few && entries.iter().map(Size::of_entry).sum::<Size>().fits_bucket() {
             return Node::Bucket(Bucket::new(entries, scheme));
         }
-        let build = |_, entries: &_| Node::build(depth + STRIDE_BITS, entries, scheme);
+        let build = |_, entries: &_| Node::build(depth + STRIDE_BITS, entries, scheme).into();
         Branch::EMPTY.with(depth, per_slot(entries, depth, scheme, |it| it.key, build), scheme)
     }
 
@@ -224,14 +228,6 @@ impl Tree {
     /// Calculates the stale hashes under `node`.
     pub fn of(mut node: Node, depth: usize, scheme: Scheme) -> Tree {
         Tree { hash: rehash::node(&mut node, depth, scheme), node }
-    }
-
-    pub fn apply(&self, changes: &[Change], scheme: Scheme) -> Tree {
-        if changes.is_empty() {
-            return self.clone();
-        }
-        self.node.prefetch_for_copying(0, changes);
-        Tree::of(self.node.apply(0, changes, scheme), 0, scheme)
     }
 
     /// The entries of `donor` under `prefix`, and our own elsewhere.
@@ -286,17 +282,20 @@ impl Branch {
     pub fn with(
         &self,
         depth: usize,
-        children: impl IntoIterator<Item = (usize, Node)>,
+        children: impl IntoIterator<Item = (usize, impl Into<Child>)>,
         scheme: Scheme,
     ) -> Node {
         let mut copy = Arc::new(self.clone());
         let branch = Arc::get_mut(&mut copy).expect("it is new");
         for (slot, child) in children {
+            let Child { node: child, hash } = child.into();
             let (added, removed) = (child.size(), branch.children[slot].size());
             branch.size.entries = branch.size.entries + added.entries - removed.entries;
             branch.size.bytes = branch.size.bytes + added.bytes - removed.bytes;
             branch.children[slot] = child;
-            (0..=STRIDE_BITS).for_each(|up| branch.stale[(FAN_OUT + slot) >> up] = true);
+            branch.hashes[FAN_OUT + slot] = hash.unwrap_or_default();
+            branch.stale[FAN_OUT + slot] = hash.is_none();
+            (1..=STRIDE_BITS).for_each(|up| branch.stale[(FAN_OUT + slot) >> up] = true);
         }
         if branch.size.fits_bucket() {
             // Then so does each child, and none is a branch.
@@ -308,27 +307,36 @@ impl Branch {
     }
 }
 
-/// Makes a child of a branch at `depth` for each slot that some of the sorted `items` belong to.
-fn per_slot<T: Sync>(
+/// Each slot of a branch at `depth` that some of the sorted `items` belong to, with those.
+pub(super) fn slots<T>(
     mut items: &[T],
+    depth: usize,
+    key_of: impl Fn(&T) -> &Key,
+) -> impl Iterator<Item = (usize, &[T])> {
+    std::iter::from_fn(move || {
+        let first = slot(key_of(items.first()?), depth);
+        let count = items.partition_point(|item| slot(key_of(item), depth) == first);
+        Some((first, items.split_off(..count)?))
+    })
+}
+
+/// Makes a child for each of those [`slots`].
+pub(super) fn per_slot<T: Sync>(
+    items: &[T],
     depth: usize,
     scheme: Scheme,
     key_of: impl Fn(&T) -> &Key,
-    make: impl Fn(usize, &[T]) -> Node + Sync,
-) -> Vec<(usize, Node)> {
+    make: impl Fn(usize, &[T]) -> Child + Sync,
+) -> Vec<(usize, Child)> {
     let count = items.len();
     let is_spread = count >= MIN_SPREAD_ENTRIES
         && depth <= 2 * STRIDE_BITS
         && [0, count - 1].map(|at| slot(key_of(&items[at]), depth)) == [0, FAN_OUT - 1];
-    let groups = std::iter::from_fn(|| {
-        let first = slot(key_of(items.first()?), depth);
-        let count = items.partition_point(|item| slot(key_of(item), depth) == first);
-        Some((first, items.split_off(..count)?))
-    });
+    let groups = slots(items, depth, key_of);
     let make = |(slot, group)| {
         let mut child = make(slot, group);
         if count >= MIN_HASHED_APART_ENTRIES {
-            rehash::branch(&mut child, depth + STRIDE_BITS, scheme);
+            rehash::branch(&mut child.node, depth + STRIDE_BITS, scheme);
         }
         (slot, child)
     };
@@ -337,18 +345,4 @@ fn per_slot<T: Sync>(
     } else {
         groups.map(make).collect()
     }
-}
-
-fn merge<'a>(old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) -> Vec<Entry<'a>> {
-    let mut old = old.peekable();
-    let mut merged = Vec::with_capacity(MAX_BUCKET_ENTRIES + changes.len());
-    for &(key, value) in changes {
-        merged.extend(std::iter::from_fn(|| {
-            old.next_if(|entry| as_numbers(entry.key) < as_numbers(key))
-        }));
-        old.next_if(|entry| entry.key == key);
-        merged.extend(value.map(|value| Entry::new(key, value)));
-    }
-    merged.extend(old);
-    merged
 }

@@ -4,11 +4,13 @@
 //! as versions get their signatures. What a reader sees does not depend on when that happens.
 //!
 //! Each speculation works on a clone, so clones share all that is committed. One sorted index covers
-//! all commits, so that a lookup costs hardly more behind a backlog of them.
+//! all commits, so that a lookup costs hardly more behind a backlog of them. A commit copies that index
+//! in a few large pieces, and a rebase leaves it alone.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::{iter, mem};
 
@@ -16,7 +18,8 @@ use bytes::Bytes;
 
 use super::bucket::as_numbers;
 use super::key_filter::KeyFilter;
-use super::{Changes, Key, PREFETCH_KEYS, Trie};
+use super::watch::{Reads, Watch};
+use super::{Changes, Key, Prefix, Trie};
 
 /// A trie, and the edits that it does not hold yet.
 #[derive(Clone, Debug, Default)]
@@ -24,12 +27,19 @@ pub struct Overlay {
     base: Trie,
     /// Oldest first.
     commits: Vec<Commit>,
-    /// Where the latest committed value of each key is, in the order of the keys.
+    /// The number of the first of those. It wraps around.
+    first: u32,
+    /// Where the latest committed value of each key is, in the order of the keys. Rows of commits
+    /// that the base holds are *dead*.
     index: Arc<Vec<Row>>,
+    /// At most so many rows are dead.
+    dead_rows: usize,
     /// Has at least the keys of the index, which behind large blocks fits in no cache.
     indexed: Arc<KeyFilter>,
     /// The puts since the last commit.
     open: BTreeMap<FastKey, Option<Bytes>>,
+    /// Rule: each read of `open` is noted here.
+    watch: Watch,
 }
 
 #[derive(Clone, Debug)]
@@ -47,7 +57,7 @@ struct Row {
 
 /// Sorts as the key does, without a call of `memcmp` for each comparison.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct FastKey(Key);
+pub(crate) struct FastKey(pub Key);
 
 impl Ord for FastKey {
     #[inline]
@@ -72,18 +82,45 @@ impl Overlay {
         Overlay { base, ..Overlay::default() }
     }
 
+    /// A copy that notes what is read of it.
+    pub fn watched(&self) -> Overlay {
+        Overlay { watch: Watch::on(), ..self.clone() }
+    }
+
+    /// What has been read of that copy since the last call.
+    pub fn take_reads(&self) -> Reads {
+        self.watch.take()
+    }
+
+    /// Whether the `reads` of a copy that was made since the last commit may give other results now.
+    pub fn has_outdated(&self, reads: &Reads) -> bool {
+        reads.touch(|key| self.open.contains_key(&FastKey(*key)))
+    }
+
     /// As [`Trie::get`].
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
+        self.edited(key).unwrap_or_else(|| self.base.get(key))
+    }
+
+    /// As [`Trie::read`].
+    pub fn read(&self, key: &Key) -> Option<Cow<'_, [u8]>> {
+        self.edited(key).map_or_else(|| self.base.read(key), |value| value.map(Cow::Borrowed))
+    }
+
+    /// As [`Trie::contains`].
+    pub fn contains(&self, key: &Key) -> bool {
+        self.edited(key).map_or_else(|| self.base.contains(key), |value| value.is_some())
+    }
+
+    /// None if the base has the answer.
+    fn edited(&self, key: &Key) -> Option<Option<&[u8]>> {
+        self.watch.note(key);
         if let Some(value) = self.open.get(&FastKey(*key)) {
-            return value.as_deref();
+            return Some(value.as_deref());
         }
-        if !self.indexed.may_hold(key) {
-            return self.base.get(key);
-        }
-        match self.index.get(self.rows_before(key)).filter(|row| row.key.0 == *key) {
-            Some(row) => self.edit(row).1,
-            None => self.base.get(key),
-        }
+        self.indexed.may_hold(key).then_some(())?;
+        let row = self.index.get(self.rows_before(key)).filter(|row| row.key.0 == *key)?;
+        Some(self.edit(row)?.1)
     }
 
     /// As [`Trie::prefetch`].
@@ -91,11 +128,9 @@ impl Overlay {
         self.base.prefetch(keys);
     }
 
-    /// For a loop over `keys` that has come to place `at`: prefetches each group at its first key.
-    pub fn prefetch_from(&self, keys: &[Key], at: usize) {
-        if at.is_multiple_of(PREFETCH_KEYS) && keys.len() > PREFETCH_KEYS {
-            self.prefetch(&keys[at..]);
-        }
+    /// Makes [`Self::get`] faster for these keys, and not the search for their neighbours.
+    pub fn prefetch_values(&self, keys: &[Key]) {
+        self.base.prefetch_for(keys, false);
     }
 
     /// As [`Trie::before`].
@@ -116,8 +151,8 @@ impl Overlay {
         rows: &'a [Row],
         mut unedited: Option<(&'a Key, &'a [u8])>,
     ) -> Option<(&'a Key, &'a [u8])> {
-        let open = self.open.range((Bound::Unbounded, end)).rev().map(as_edit);
-        let committed = rows.iter().rev().map(|row| self.edit(row));
+        let open = self.open_within((Bound::Unbounded, end)).rev();
+        let committed = rows.iter().rev().filter_map(|row| self.edit(row));
         for (key, value) in merge(open, committed, |a, b| order(b, a)) {
             match (unedited, value) {
                 (Some((later, _)), _) if later > key => break,
@@ -134,11 +169,35 @@ impl Overlay {
         &'a self,
         from: &Key,
     ) -> impl Iterator<Item = (&'a Key, &'a [u8])> + use<'a> {
-        let open = self.open.range(FastKey(*from)..).map(as_edit);
-        let committed = self.index[self.rows_before(from)..].iter().map(|row| self.edit(row));
         let base = self.base.iter_from(from).map(|(key, value)| (key, Some(value)));
-        let all = merge(merge(open, committed, order), base, order);
-        all.filter_map(|(key, value)| Some((key, value?)))
+        merge(self.edits_from(from), base, order).filter_map(|(key, value)| Some((key, value?)))
+    }
+
+    /// As [`Trie::keys_from`].
+    pub fn keys_from<'a>(&'a self, from: &Key) -> impl Iterator<Item = Key> + use<'a> {
+        let edits = self.edits_from(from).map(|(key, value)| (FastKey(*key), value.is_some()));
+        let base = self.base.keys_from(from).map(|key| (FastKey(key), true));
+        merge(edits, base, |a, b| a.0.cmp(&b.0)).filter_map(|(key, exists)| exists.then_some(key.0))
+    }
+
+    fn edits_from<'a>(&'a self, from: &Key) -> impl Iterator<Item = Edit<'a>> + use<'a> {
+        let committed =
+            self.index[self.rows_before(from)..].iter().filter_map(|row| self.edit(row));
+        merge(self.open_within(FastKey(*from)..), committed, order)
+    }
+
+    /// As [`Trie::parts`].
+    pub fn parts(&self, entries: usize) -> Vec<Prefix> {
+        self.base.parts(entries)
+    }
+
+    /// As [`Trie::scan`].
+    pub fn scan(&self, prefix: Prefix) -> impl Iterator<Item = (Key, Cow<'_, [u8]>)> {
+        let edits = self.edits_from(&prefix.first());
+        let edits = edits.take_while(move |(key, _)| prefix.contains(key));
+        let edits = edits.map(|(key, value)| (*key, value.map(Cow::Borrowed)));
+        let base = self.base.scan(prefix).map(|(key, value)| (key, Some(value)));
+        merge(edits, base, |a, b| a.0.cmp(&b.0)).filter_map(|(key, value)| Some((key, value?)))
     }
 
     /// Sets the value of `key`. `None` deletes.
@@ -149,39 +208,84 @@ impl Overlay {
     /// The puts since the last commit, also those that changed nothing. They stay visible.
     /// `height` is no lower than that of the last commit.
     pub fn commit(&mut self, height: u64) -> Changes {
-        let (open, commit) = (mem::take(&mut self.open), self.commits.len() as u32);
-        let rows = open.keys().zip(0..).map(|(&key, value)| Row { key, commit, value });
-        let mut index = Vec::with_capacity(open.len() + self.index.len());
-        index.extend(merge(rows, self.index.iter().copied(), |a, b| a.key.cmp(&b.key)));
-        self.indexed = Arc::new(KeyFilter::of(index.iter().map(|row| &row.key.0)));
+        let open = Vec::from_iter(self.take_open());
+        self.commit_sorted(height, &open);
+        open.into_iter().collect()
+    }
+
+    /// Takes back the puts since the last commit.
+    pub(crate) fn take_open(&mut self) -> impl Iterator<Item = (Key, Option<Bytes>)> + use<> {
+        mem::take(&mut self.open).into_iter().map(|(key, value)| (key.0, value))
+    }
+
+    /// As [`Self::commit`], for `changes` in the order of their keys. There are no other puts.
+    pub(crate) fn commit_sorted(&mut self, height: u64, changes: &[(Key, Option<Bytes>)]) {
+        let commit = self.first.wrapping_add(self.commits.len() as u32);
+        let values = changes.iter().map(|it| it.1.clone()).collect();
+        self.commits.push(Commit { height, values });
+        let mut index = Vec::with_capacity(changes.len() + self.index.len());
+        let mut rest = &self.index[..];
+        for (&(key, _), value) in changes.iter().zip(0..) {
+            let key = FastKey(key);
+            let (earlier, later) = rest.split_at(gallop(rest, &key));
+            index.extend_from_slice(earlier);
+            index.push(Row { key, commit, value });
+            rest = &later[usize::from(later.first().is_some_and(|row| row.key == key))..];
+        }
+        index.extend_from_slice(rest);
+        if 2 * self.dead_rows > index.len() || !self.indexed.has_room_for(index.len()) {
+            index.retain(|row| self.commit_of(row).is_some());
+            self.indexed = Arc::new(KeyFilter::of(index.iter().map(|row| &row.key.0)));
+            self.dead_rows = 0;
+        } else {
+            Arc::make_mut(&mut self.indexed).add(changes.iter().map(|it| &it.0));
+        }
         self.index = Arc::new(index);
-        self.commits.push(Commit { height, values: open.values().cloned().collect() });
-        open.into_iter().map(|(key, value)| (key.0, value)).collect()
     }
 
     /// Moves onto `base`, which holds all commits up to `height`, and forgets those.
     pub fn rebase(&mut self, base: Trie, height: u64) {
         self.base = base;
         let held = self.commits.partition_point(|commit| commit.height <= height);
-        if held > 0 {
-            self.commits.drain(..held);
-            Arc::make_mut(&mut self.index).retain_mut(|row| {
-                row.commit.checked_sub(held as u32).inspect(|left| row.commit = *left).is_some()
-            });
+        self.dead_rows += self.commits.drain(..held).map(|it| it.values.len()).sum::<usize>();
+        self.first = self.first.wrapping_add(held as u32);
+        // Otherwise a search for a neighbour could pass over any number of dead rows.
+        if self.dead_rows > 3 * self.commits.iter().map(|it| it.values.len()).sum::<usize>() {
+            let live = self.index.iter().filter(|row| self.commit_of(row).is_some());
+            (self.index, self.dead_rows) = (Arc::new(live.copied().collect()), 0);
+            self.indexed = Arc::new(KeyFilter::of(self.index.iter().map(|row| &row.key.0)));
         }
+    }
+
+    fn open_within(
+        &self,
+        range: impl RangeBounds<FastKey>,
+    ) -> impl DoubleEndedIterator<Item = Edit<'_>> {
+        self.watch.note_all();
+        self.open.range(range).map(|(key, value)| (&key.0, value.as_deref()))
     }
 
     fn rows_before(&self, key: &Key) -> usize {
         self.index.partition_point(|row| row.key < FastKey(*key))
     }
 
-    fn edit<'a>(&'a self, row: &'a Row) -> Edit<'a> {
-        (&row.key.0, self.commits[row.commit as usize].values[row.value as usize].as_deref())
+    fn commit_of(&self, row: &Row) -> Option<&Commit> {
+        self.commits.get(row.commit.wrapping_sub(self.first) as usize)
+    }
+
+    /// None for a dead row.
+    fn edit<'a>(&'a self, row: &'a Row) -> Option<Edit<'a>> {
+        Some((&row.key.0, self.commit_of(row)?.values[row.value as usize].as_deref()))
     }
 }
 
-fn as_edit<'a>((key, value): (&'a FastKey, &'a Option<Bytes>)) -> Edit<'a> {
-    (&key.0, value.as_deref())
+/// How many `rows` lie before `key`, found in a time that grows with the result.
+fn gallop(rows: &[Row], key: &FastKey) -> usize {
+    let mut end = 1;
+    while rows.get(end).is_some_and(|row| row.key < *key) {
+        end *= 2;
+    }
+    end / 2 + rows[end / 2..end.min(rows.len())].partition_point(|row| row.key < *key)
 }
 
 fn order(a: &Edit, b: &Edit) -> Ordering {

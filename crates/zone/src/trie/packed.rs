@@ -18,12 +18,17 @@ use std::collections::HashMap;
 use bytes::{BufMut, Bytes};
 
 use super::Key;
+use super::bucket::{Entry, as_numbers};
 use crate::leaf::pack::{Pieces, put_varint, varint};
 
 const HEAD_BYTES: usize = 12;
 const CHECKED: &str = "each record was checked when the segment was decoded";
 /// Room for a key and a delegation with a DS and four servers.
 const USUAL_BYTES: usize = 448;
+
+/// So many entries are checked and then hashed, while they are in the processor's cache. It is a
+/// multiple of the lanes in which hashes are made.
+const BATCH_ENTRIES: usize = 64;
 
 /// The first bytes of a key.
 pub(super) type Tag = [u8; 4];
@@ -46,7 +51,7 @@ enum Record<'a> {
 }
 
 /// Appends the layout of `entries`, whose keys rise.
-pub(super) fn write<'a>(entries: impl Iterator<Item = (Key, Cow<'a, [u8]>)>, out: &mut Vec<u8>) {
+pub fn write<'a>(entries: impl Iterator<Item = (Key, Cow<'a, [u8]>)>, out: &mut Vec<u8>) {
     let (mut entries, mut pieces) = (entries.peekable(), Pieces::default());
     let (mut tables, mut drafts) = (<[HashMap<Vec<u8>, usize>; 2]>::default(), Vec::new());
     let mut own = Vec::new();
@@ -121,8 +126,8 @@ impl Mapping {
     }
 
     /// None unless `bytes`, from anywhere, are just what [`write`] makes of some entries. It shows
-    /// each of those to `take`, in order.
-    pub fn packed(bytes: Bytes, take: impl FnMut(&Key, &[u8])) -> Option<Mapping> {
+    /// those to `take` in order, some at a time.
+    pub fn packed(bytes: Bytes, take: impl FnMut(&[Entry])) -> Option<Mapping> {
         let length = u32::try_from(bytes.len()).ok()?;
         let number = |at: usize| Some(u32::from_le_bytes(*bytes.get(4 * at..)?.first_chunk()?));
         let shapes =
@@ -135,33 +140,46 @@ impl Mapping {
         Some(mapping)
     }
 
-    fn check(&self, mut take: impl FnMut(&Key, &[u8])) -> Option<()> {
-        let mut unused = [starts_in(self.table(0))?, starts_in(self.table(1))?];
-        let starts = unused.clone();
-        let (count, mut value, mut room) = (self.rows().len(), Vec::new(), Pieces::default());
-        let mut next = if count > 0 { Some(self.try_key(0)?) } else { None };
-        for index in 0..count {
-            let key = next?;
-            next = if index + 1 < count { Some(self.try_key(index + 1)?) } else { None };
-            let value = match self.record(index)? {
-                Record::Whole(_, value) => {
-                    split(&mut room, &key, value, next.as_ref()).is_none().then_some(value)?
-                }
-                Record::Split(offsets, own) => {
-                    for (table, offset) in offsets.into_iter().enumerate() {
-                        starts[table].get(offset).filter(|is_start| **is_start)?;
-                        unused[table][offset] = false;
+    fn check(&self, mut take: impl FnMut(&[Entry])) -> Option<()> {
+        let mut marks = [marks_of(self.table(0))?, marks_of(self.table(1))?];
+        let (count, mut room) = (self.rows().len(), Pieces::default());
+        let (mut keys, mut values, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        for first in (0..count).step_by(BATCH_ENTRIES) {
+            let batch = first..count.min(first + BATCH_ENTRIES);
+            // These hashes do not wait for each other.
+            keys.drain(..keys.len().saturating_sub(1));
+            for index in first + keys.len()..count.min(batch.end + 1) {
+                keys.push(self.try_key(index).filter(|key| self.tag(index) == tag_of(key))?);
+            }
+            keys.is_sorted_by(|a, b| as_numbers(a) < as_numbers(b)).then_some(())?;
+            for (at, index) in batch.enumerate() {
+                let (start, next) = (values.len(), keys.get(at + 1));
+                match self.record(index)? {
+                    Record::Whole(key, value) => {
+                        split(&mut room, key, value, next).is_none().then_some(())?;
+                        values.put_slice(value);
                     }
-                    let pieces = self.pieces(offsets, own)?;
-                    value.clear();
-                    pieces.join(&next?, &mut value)?;
-                    (room.split(&value, &next?)? == pieces).then_some(&value[..])?
+                    Record::Split(offsets @ [shape, servers], own) => {
+                        let (pieces, [shapes, all_servers]) =
+                            (self.pieces(offsets, own)?, &mut marks);
+                        let marks = [shapes.get_mut(shape)?, all_servers.get_mut(servers)?];
+                        pieces.join(next?, &mut values)?;
+                        let (value, least) = (&values[start..], Mark::min(*marks[0], *marks[1]));
+                        let mark = if pieces.is_plain(value) { Mark::Plain } else { Mark::Used };
+                        if mark.min(least) != Mark::Plain {
+                            (least != Mark::Inside && room.split(value, next?)? == pieces)
+                                .then_some(())?;
+                            marks.into_iter().for_each(|it| *it = mark.max(*it));
+                        }
+                    }
                 }
-            };
-            (self.tag(index) == tag_of(&key) && next.is_none_or(|next| key < next)).then_some(())?;
-            take(&key, value);
+                ends.push(start..values.len());
+            }
+            let entries = keys.iter().zip(ends.drain(..));
+            take(&Vec::from_iter(entries.map(|(key, place)| Entry::new(key, &values[place]))));
+            values.clear();
         }
-        unused.iter().all(|table| !table.contains(&true)).then_some(())
+        marks.iter().all(|table| !table.contains(&Mark::Unused)).then_some(())
     }
 
     #[inline]
@@ -193,9 +211,15 @@ impl Mapping {
     pub fn unpack(&self, index: usize, head: &[u8], next: &Key) -> Vec<u8> {
         let mut out = Vec::with_capacity(USUAL_BYTES);
         out.put_slice(head);
-        let Some(Record::Split(offsets, own)) = self.record(index) else { panic!("{CHECKED}") };
-        self.pieces(offsets, own).and_then(|it| it.join(next, &mut out)).expect(CHECKED);
+        self.unpack_into(index, next, &mut out);
         out
+    }
+
+    /// Appends that value.
+    #[inline]
+    pub fn unpack_into(&self, index: usize, next: &Key, out: &mut Vec<u8>) {
+        let Some(Record::Split(offsets, own)) = self.record(index) else { panic!("{CHECKED}") };
+        self.pieces(offsets, own).and_then(|it| it.join(next, out)).expect(CHECKED);
     }
 
     /// The bytes of a record, and about those of the next one's name.
@@ -255,11 +279,21 @@ impl Mapping {
     }
 }
 
-/// For each byte of a table whose pieces rise, whether one starts there.
-fn starts_in(table: &[u8]) -> Option<Vec<bool>> {
-    let (mut starts, mut rest, mut last) = (vec![false; table.len()], table, None);
+/// What a check knows of one byte of a table. All but the first are the start of a piece.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Mark {
+    Inside,
+    Unused,
+    Used,
+    /// A [plain](Pieces::is_plain) leaf has been split into it, and so no other need be.
+    Plain,
+}
+
+/// None unless the table's pieces rise.
+fn marks_of(table: &[u8]) -> Option<Vec<Mark>> {
+    let (mut starts, mut rest, mut last) = (vec![Mark::Inside; table.len()], table, None);
     while !rest.is_empty() {
-        starts[table.len() - rest.len()] = true;
+        starts[table.len() - rest.len()] = Mark::Unused;
         last = Some(take_piece(&mut rest).filter(|piece| Some(*piece) > last)?);
     }
     Some(starts)

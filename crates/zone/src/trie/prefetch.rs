@@ -72,7 +72,7 @@ pub(super) fn prefetch_records<'a>(all: impl Iterator<Item = (&'a Bucket, Range<
 }
 
 impl Node {
-    /// Makes [`Node::apply`] faster, unless there are more than [`PREFETCH_CHANGES`].
+    /// Makes it faster to apply the `changes`, unless there are more than [`PREFETCH_CHANGES`].
     pub(super) fn prefetch_for_copying(&self, mut depth: usize, changes: &[Change]) {
         if changes.len() > PREFETCH_CHANGES {
             return;

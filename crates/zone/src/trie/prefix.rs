@@ -35,6 +35,15 @@ impl Prefix {
         Prefix { first, bits: bits as u8 }
     }
 
+    /// All that have so many `bits`, which are fewer than 64, in order.
+    pub fn all_of(bits: usize) -> impl ExactSizeIterator<Item = Prefix> {
+        (0..1_usize << bits).map(move |number| {
+            let mut key = Key::default();
+            key[..8].copy_from_slice(&((number as u64) << (63 - bits) << 1).to_be_bytes());
+            Prefix::new(&key, bits)
+        })
+    }
+
     /// The length, from 0 to 160.
     pub fn bits(&self) -> usize {
         usize::from(self.bits)
@@ -48,6 +57,11 @@ impl Prefix {
     /// Whether `key` starts with these bits.
     pub fn contains(&self, key: &Key) -> bool {
         Prefix::new(key, self.bits()) == *self
+    }
+
+    /// Whether one of the two lies within the other.
+    pub fn overlaps(&self, other: &Prefix) -> bool {
+        self.contains(&other.first) || other.contains(&self.first)
     }
 
     /// The two prefixes that are one bit longer, or `None` for a whole key.

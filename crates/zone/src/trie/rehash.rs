@@ -3,13 +3,18 @@
 //! The hashes along one path wait for each other, and those of different paths do not. So this goes
 //! through all paths together, one level at a time, and hashes each level as one batch.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::arena::Arena;
 use super::hash::Scheme;
 use super::node::{Branch, FAN_OUT, Node, STRIDE_BITS};
+use super::prefix::bit;
 use super::span::Span;
-use super::{EMPTY_HASH, Hash, hash};
+use super::{EMPTY_HASH, Hash, KEY_BITS, Key, hash};
+
+/// Their nodes fill the lanes of the hash at most levels, and stay in the processor's cache.
+const BUCKETS_AT_ONCE: usize = 64;
 
 /// Gives the hashes of spans, as [`spans`] does.
 type Hasher<'a> = &'a dyn Fn(&[Span]) -> Vec<Hash>;
@@ -29,15 +34,45 @@ pub(super) fn branch(node: &mut Node, depth: usize, scheme: Scheme) {
     branches(stale_branch(node).into_iter().collect(), depth, &|all| spans(all, scheme));
 }
 
-/// The same, if all its buckets are of one packed segment, whose records have the hashes `leaves`.
-pub(super) fn packed_branch(node: &mut Node, depth: usize, leaves: &[Hash]) {
-    let first = |span: &Span| match span {
-        Span::Entries { bucket, start, .. } => bucket.origin(*start).expect("it is packed").1,
-        Span::Empty | Span::Children { .. } => 0,
+/// The same, if all its buckets are of one packed segment, and `hashes` is what [`packed_buckets`] has left.
+pub(super) fn packed_branch(node: &mut Node, depth: usize, hashes: &[Hash]) {
+    let hash = |it: &Span| match it {
+        Span::Entries { bucket, .. } => hashes[bucket.origin(0).expect("it is packed").1],
+        Span::Empty | Span::Children { .. } => span(*it, None),
     };
-    let hasher =
-        |all: &[Span]| above_leaves(&Vec::from_iter(all.iter().map(|it| (*it, first(it)))), leaves);
-    branches(stale_branch(node).into_iter().collect(), depth, &hasher);
+    branches(stale_branch(node).into_iter().collect(), depth, &|all| {
+        all.iter().map(hash).collect()
+    });
+}
+
+/// Takes the `hashes` of a segment's records, and puts that of each bucket in the place of its first
+/// record's. A bucket is a range of the records, and its depth.
+pub(super) fn packed_buckets(buckets: &[(Range<usize>, usize)], keys: &[Key], hashes: &mut [Hash]) {
+    /// Lists the inner nodes by level, each as the start, the middle and the end of its records.
+    fn list(keys: &[Key], range: Range<usize>, depth: usize, levels: &mut [Vec<[usize; 3]>]) {
+        let (Range { start, end }, (own, below)) = (range, levels.split_at_mut(1));
+        let middle = start + keys[start..end].iter().filter(|key| bit(key, depth) == 0).count();
+        own[0].push([start, middle, end]);
+        for half in [start..middle, middle..end].into_iter().filter(|half| half.len() > 1) {
+            list(keys, half, depth + 1, below);
+        }
+    }
+    let (mut levels, mut pairs) = (vec![Vec::new(); KEY_BITS], Vec::new());
+    for group in buckets.chunks(BUCKETS_AT_ONCE) {
+        for (range, depth) in group.iter().filter(|(range, _)| range.len() > 1) {
+            list(keys, range.clone(), *depth, &mut levels);
+        }
+        for level in levels.iter_mut().rev().filter(|level| !level.is_empty()) {
+            let half = |from: usize, to: usize| *hashes[from..to].first().unwrap_or(&EMPTY_HASH);
+            pairs.clear();
+            pairs.extend(
+                level.iter().map(|&[start, middle, end]| [half(start, middle), half(middle, end)]),
+            );
+            for ([start, ..], hash) in level.drain(..).zip(hash::inners(&pairs)) {
+                hashes[start] = hash;
+            }
+        }
+    }
 }
 
 fn stale_branch(node: &mut Node) -> Option<&mut Branch> {

@@ -15,18 +15,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 
-use super::bucket::{Bucket, Entry};
+use super::bucket::Bucket;
 use super::node::{Branch, Change, Node, STRIDE_BITS, Size, Tree, slot};
 use super::packed::{self, Mapping};
-use super::{ENTRY_OVERHEAD_BYTES, Hash, Key, Prefix, Salt, Trie, hash, rehash};
+use super::{Hash, Prefix, Salt, Subtree, Trie, hash, rehash};
 
 /// Keys that collide cost a branch for every four bits. Those of a segment may take this many
 /// times its length, where hashed keys take half of it at most.
 const MAX_BRANCH_RATIO: usize = 2;
 /// For the way down to a long prefix, and for small segments.
 const FREE_BRANCHES: usize = 4096;
-/// A multiple of the lanes in which hashes are made.
-const HASHED_AT_ONCE: usize = 64;
 /// One [`Trie::apply`] moves into no more segments than this.
 const MAX_MOVES: usize = 64;
 
@@ -36,6 +34,9 @@ pub struct Segment {
     name: u64,
     prefix: Prefix,
     entries: Trie,
+    stored_bytes: u64,
+    /// What the branches over its buckets take on the heap.
+    branch_bytes: u64,
     /// Of one that was decoded. It lasts while any version has entries in it.
     mapping: Option<Weak<Mapping>>,
 }
@@ -44,26 +45,41 @@ impl Segment {
     /// Checks the layout of `bytes` from anywhere, and hashes them. Its buckets lie in those bytes.
     /// The `name` is the caller's.
     pub fn decode(name: u64, prefix: Prefix, bytes: Bytes, salt: Option<Salt>) -> Option<Segment> {
-        let length = bytes.len();
-        let (mapping, buckets, hashes) = match &salt {
-            Some(salt) => packed_buckets(bytes, salt)?,
+        let cut = match &salt {
+            Some(salt) => packed_buckets(bytes, Some(salt))?,
             None => plain_buckets(bytes)?,
         };
+        Segment::of(name, prefix, cut, salt)
+    }
+
+    fn of(name: u64, prefix: Prefix, cut: Cut, salt: Option<Salt>) -> Option<Segment> {
+        let (mapping, buckets, hashes) = cut;
+        let length = mapping.bytes.len();
         let ends = buckets.first().zip(buckets.last());
         if ends.is_some_and(|(a, z)| {
             !(prefix.contains(&a.key(0)) && prefix.contains(&z.key(z.len() - 1)))
         }) {
             return None;
         }
-        let mut branches = FREE_BRANCHES + MAX_BRANCH_RATIO * length / size_of::<Branch>();
-        let node = assemble(&buckets, 0, &mut branches, hashes.as_deref())?;
+        let most = FREE_BRANCHES + MAX_BRANCH_RATIO * length / size_of::<Branch>();
+        let mut left = most;
+        let node = assemble(&buckets, 0, &mut left, hashes.as_deref())?;
+        let branch_bytes = ((most - left) * size_of::<Branch>()) as u64;
         let entries = Trie::of(Tree::of(node, 0, salt.as_ref()), salt);
-        Some(Segment { name, prefix, entries, mapping: Some(Arc::downgrade(&mapping)) })
+        let mapping = Some(Arc::downgrade(&mapping));
+        Some(Segment { name, prefix, entries, stored_bytes: length as u64, branch_bytes, mapping })
     }
 
     /// Stands for one that was written from `trie`, and takes no memory besides that version's.
-    pub fn written_from(name: u64, prefix: Prefix, trie: &Trie) -> Segment {
-        Segment { name, prefix, entries: trie.only(prefix), mapping: None }
+    pub fn written_from(name: u64, prefix: Prefix, trie: &Trie, length: usize) -> Segment {
+        Segment {
+            name,
+            prefix,
+            entries: trie.only(prefix),
+            stored_bytes: length as u64,
+            branch_bytes: 0,
+            mapping: None,
+        }
     }
 
     /// Whether it was made by [`Self::decode`].
@@ -81,13 +97,26 @@ impl Segment {
         self.prefix
     }
 
+    /// The length of its layout.
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
     /// All that it holds.
     pub fn entries(&self) -> &Trie {
         &self.entries
     }
 }
 
-/// A segment's bytes, its buckets, and if it is packed, the hash of each entry.
+impl Subtree {
+    /// Checks and hashes what [`pack`](super::pack) has made, from anywhere. Its buckets lie in `bytes`.
+    pub fn unpack(prefix: Prefix, bytes: Bytes, salt: Option<Salt>) -> Option<Subtree> {
+        let segment = Segment::of(0, prefix, packed_buckets(bytes, salt.as_ref())?, salt)?;
+        Some(segment.entries.subtree(prefix))
+    }
+}
+
+/// A segment's bytes, its buckets, and if it is packed, their hashes by the first record of each.
 type Cut = (Arc<Mapping>, Vec<Bucket>, Option<Vec<Hash>>);
 
 fn plain_buckets(bytes: Bytes) -> Option<Cut> {
@@ -102,51 +131,38 @@ fn plain_buckets(bytes: Bytes) -> Option<Cut> {
     Some((mapping, buckets, None))
 }
 
-fn packed_buckets(bytes: Bytes, salt: &Salt) -> Option<Cut> {
-    /// Cuts as [`Node::build`] would. The `entries` are those from the record `first` on.
-    fn cut(
-        mapping: &Arc<Mapping>,
-        mut first: usize,
-        entries: &[(Key, usize)],
-        depth: usize,
-        out: &mut Vec<Bucket>,
-    ) {
-        let bytes = entries.iter().map(|(_, length)| ENTRY_OVERHEAD_BYTES + length).sum();
-        if (Size { entries: entries.len(), bytes }).fits_bucket() {
-            let (mapping, len) = (mapping.clone(), entries.len() as u8);
-            return out.push(Bucket::Packed {
-                mapping,
-                first: first as u32,
-                size: bytes as u32,
-                len,
-            });
-        }
-        for group in entries.chunk_by(|a, b| slot(&a.0, depth) == slot(&b.0, depth)) {
-            cut(mapping, first, group, depth + STRIDE_BITS, out);
-            first += group.len();
-        }
-    }
-    let (mut entries, mut hashes, mut values) = (Vec::new(), Vec::new(), Vec::new());
-    // Each is hashed while it is unpacked, and still in the processor's cache.
-    let mut hash_rest = |entries: &[(Key, usize)], values: &mut Vec<u8>| {
-        let (rest, mut unread) = (entries[hashes.len()..].iter(), &values[..]);
-        let rest =
-            rest.map_while(|(key, length)| Some(Entry::new(key, unread.split_off(..*length)?)));
-        hashes.extend(hash::leaves(&Vec::from_iter(rest), Some(salt)));
-        values.clear();
-    };
-    let mapping = Arc::new(Mapping::packed(bytes, |key, value| {
-        entries.push((*key, value.len()));
-        values.extend_from_slice(value);
-        if entries.len() % HASHED_AT_ONCE == 0 {
-            hash_rest(&entries, &mut values);
+fn packed_buckets(bytes: Bytes, salt: Option<&Salt>) -> Option<Cut> {
+    let (mut keys, mut ends, mut hashes) = (Vec::new(), vec![0], Vec::new());
+    let mapping = Arc::new(Mapping::packed(bytes, |entries| {
+        hashes.extend(hash::leaves(entries, salt));
+        for entry in entries {
+            ends.push(ends[keys.len()] + Size::of_entry(entry).bytes);
+            keys.push(*entry.key);
         }
     })?);
-    hash_rest(&entries, &mut values);
-    let mut buckets = Vec::new();
-    if !entries.is_empty() {
-        cut(&mapping, 0, &entries, 0, &mut buckets);
+    let size = |it: &Range<usize>| Size { entries: it.len(), bytes: ends[it.end] - ends[it.start] };
+    // It cuts as `Node::build` would.
+    let (mut places, mut pending) = (Vec::new(), vec![(0..keys.len(), 0)]);
+    while let Some((mut range, depth)) = pending.pop() {
+        if size(&range).fits_bucket() {
+            places.extend((!range.is_empty()).then_some((range, depth)));
+            continue;
+        }
+        while let Some(last) = keys[range.clone()].last().map(|key| slot(key, depth)) {
+            let start =
+                range.start + keys[range.clone()].partition_point(|key| slot(key, depth) < last);
+            pending.push((start..range.end, depth + STRIDE_BITS));
+            range.end = start;
+        }
     }
+    rehash::packed_buckets(&places, &keys, &mut hashes);
+    let bucket = |(range, _): &(Range<usize>, usize)| Bucket::Packed {
+        mapping: mapping.clone(),
+        first: range.start as u32,
+        size: size(range).bytes as u32,
+        len: range.len() as u8,
+    };
+    let buckets = places.iter().map(bucket).collect();
     Some((mapping, buckets, Some(hashes)))
 }
 
@@ -189,6 +205,8 @@ struct Listed {
     count: u64,
     /// By the count before each was added.
     segments: BTreeMap<u64, Arc<Segment>>,
+    /// The size of all those as they are stored, that of their branches, and their size as chunks.
+    totals: [u64; 3],
     retired: Vec<Retired>,
     readers: Vec<Weak<Beginning>>,
 }
@@ -230,10 +248,23 @@ struct Retired {
 }
 
 impl Listed {
+    fn add(&mut self, segment: Arc<Segment>) {
+        self.totals[0] += segment.stored_bytes;
+        self.totals[1] += segment.branch_bytes;
+        self.totals[2] += segment.entries.size_bytes();
+        self.segments.insert(self.count, segment);
+        self.count += 1;
+    }
+
     /// Freeing what it returns takes a while, and the next version waits for the lock.
     #[must_use]
     fn retire(&mut self, is_old: impl Fn(&Segment) -> bool) -> Vec<(u64, Arc<Segment>)> {
         let old = Vec::from_iter(self.segments.extract_if(.., |_, it| is_old(it)));
+        for (_, segment) in &old {
+            self.totals[0] -= segment.stored_bytes;
+            self.totals[1] -= segment.branch_bytes;
+            self.totals[2] -= segment.entries.size_bytes();
+        }
         self.retired.retain(|it| it.mapping.strong_count() > 0);
         self.retired.extend(old.iter().filter_map(|(number, it)| {
             let (listed, bytes) = (*number..self.count, it.entries.size_bytes());
@@ -253,6 +284,19 @@ impl Trie {
     /// Only the entries under `prefix`, in the memory where they are.
     pub fn only(&self, prefix: Prefix) -> Trie {
         Trie::of(Tree::default().graft(0, prefix, &self.tree, self.scheme()), self.salt)
+    }
+
+    /// The entries under `prefix`, for [`Subtree::unpack`].
+    pub fn pack(&self, prefix: Prefix) -> Vec<u8> {
+        let mut out = Vec::new();
+        packed::write(self.scan(prefix), &mut out);
+        out
+    }
+
+    /// Prefixes of one length that tile the keys, in order. If those are hashes, each has at most about
+    /// so many `entries`.
+    pub fn parts(&self, entries: usize) -> Vec<Prefix> {
+        Prefix::all_of(self.len().div_ceil(entries).next_power_of_two().ilog2() as usize).collect()
     }
 
     /// Appends the entries under `prefix` in the layout of a [`Segment`].
@@ -281,7 +325,8 @@ impl Trie {
             tree.graft(0, it.prefix, &it.entries.tree, salt.as_ref())
         };
         let (tree, count) = (segments.iter().fold(Tree::default(), graft), segments.len() as u64);
-        let listed = Listed { count, segments: (0..).zip(segments).collect(), ..Listed::default() };
+        let mut listed = Listed::default();
+        segments.into_iter().for_each(|it| listed.add(it));
         Trie { catalog: Arc::new(Catalog(listed.into())), moves: count, ..Trie::of(tree, salt) }
     }
 
@@ -290,14 +335,40 @@ impl Trie {
     /// No entry changes. From the next [`Self::apply`] on, the entries that equal the segment's lie
     /// in its memory, and their old memory is freed with the last version that has it.
     pub fn add_segment(&self, segment: Arc<Segment>) {
-        let (mut listed, new) = (self.catalog.lock(), segment.prefix);
-        let overlaps = |old: Prefix| old.contains(&new.first()) || new.contains(&old.first());
-        let old = listed.retire(|old| overlaps(old.prefix));
-        let number = listed.count;
-        listed.segments.insert(number, segment);
-        listed.count += 1;
+        let mut listed = self.catalog.lock();
+        let old = listed.retire(|old| old.prefix.overlaps(&segment.prefix));
+        listed.add(segment);
         drop(listed);
         drop(old);
+    }
+
+    /// The same entries and segments. From now on, neither trie gets the segments that are added to the other.
+    pub fn detached(&self) -> Trie {
+        let mut listed = Listed::default();
+        self.usable_segments().into_iter().for_each(|it| listed.add(it));
+        Trie { catalog: Arc::new(Catalog(listed.into())), moves: 0, ..self.clone() }
+    }
+
+    /// About what it takes in segments, if all of it packs as well as the part that has any.
+    pub fn stored_bytes(&self) -> u64 {
+        self.scaled(|[stored, ..]| stored)
+    }
+
+    /// The same, with the branches over those segments.
+    pub fn resident_bytes(&self) -> u64 {
+        self.scaled(|[stored, branches, _]| stored + branches)
+    }
+
+    fn scaled(&self, bytes_in: fn([u128; 3]) -> u128) -> u64 {
+        match self.catalog.lock().totals.map(u128::from) {
+            [.., 0] => self.size_bytes(),
+            all @ [.., plain] => (u128::from(self.size_bytes()) * bytes_in(all) / plain) as u64,
+        }
+    }
+
+    /// Whether [`Self::segments`] has any.
+    pub fn has_segments(&self) -> bool {
+        !self.catalog.lock().segments.is_empty()
     }
 
     /// Forgets segments. Entries stay where they are.

@@ -11,12 +11,16 @@
 use std::collections::{BinaryHeap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use super::bucket::Entry;
 use super::hash::{self, read_at_most};
 use super::node::{Node, Tree};
 use super::span::Span;
-use super::{Changes, Hash, Key, Prefix, Salt, Trie};
+use super::{Changes, Hash, Key, Path, Prefix, Salt, Trie, prefix};
+
+/// A smaller zone is kept unpacked, which is faster.
+pub const MIN_PACKED_BYTES: u64 = 64 << 20;
 
 /// A prefix cut into parts, each with its hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,6 +84,22 @@ fn add_up(prefix: Prefix, parts: &mut &[Part]) -> Option<Hash> {
     Some(hash::inner(&add_up(left, parts)?, &add_up(right, parts)?))
 }
 
+/// The hash of a prefix with several entries, from those of its halves.
+pub fn inner_hash(left: &Hash, right: &Hash) -> Hash {
+    hash::inner(left, right)
+}
+
+impl Path {
+    /// As [`Trie::prove_part`], for a trie of which the caller knows the hashes.
+    pub fn of_part(prefix: Prefix, mut hash_of: impl FnMut(Prefix) -> Hash) -> Path {
+        let beside = |depth| {
+            let halves = Prefix::new(&prefix.first(), depth).halves().expect("it is no whole key");
+            hash_of(halves[1 - prefix::bit(&prefix.first(), depth)])
+        };
+        Path::new((0..prefix.bits()).map(beside).collect())
+    }
+}
+
 /// Why some bytes are not a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChunkError {
@@ -108,6 +128,31 @@ impl Subtree {
     pub fn decode(prefix: Prefix, chunk: &[u8], salt: Option<Salt>) -> Result<Subtree, ChunkError> {
         let node = Node::build(0, &entries(prefix, chunk)?, salt.as_ref());
         Ok(Subtree { prefix, donor: Trie::of(Tree::of(node, 0, salt.as_ref()), salt) })
+    }
+
+    /// Takes a [part](Trie::part) from anywhere, if it has the `wanted` prefix and hash, and comes from a
+    /// source that cuts at `chunk_bytes`. That of a large zone stays packed, in `bytes`.
+    pub fn receive(
+        (prefix, wanted): (Prefix, Hash),
+        bytes: Bytes,
+        salt: Option<Salt>,
+        chunk_bytes: usize,
+    ) -> Option<Subtree> {
+        let part = if salt.is_some() {
+            // An entry that cannot be split takes five bytes more than in a chunk.
+            let is_within = bytes.len() <= 2 * chunk_bytes || bytes.starts_with(&[1, 0, 0, 0]);
+            Subtree::unpack(prefix, is_within.then_some(bytes)?, salt)?
+        } else {
+            let chunk = Subtree::is_within(chunk_bytes, &bytes).then_some(&bytes)?;
+            Subtree::decode(prefix, chunk, None).ok()?
+        };
+        let part = (part.hash() == wanted).then_some(part)?;
+        // Keys are hashes, so a part tells the size of the zone.
+        let zone_bytes = part.donor.size_bytes() << prefix.bits().min(32);
+        match salt.is_some() && zone_bytes < MIN_PACKED_BYTES {
+            true => Subtree::decode(prefix, &part.donor.chunk(prefix), salt).ok(),
+            false => Some(part),
+        }
     }
 
     /// Whether a source that cuts parts at `chunk_bytes` may have sent `chunk`.
@@ -158,7 +203,7 @@ fn put_entry(chunk: &mut Vec<u8>, (key, value): (&Key, &[u8])) {
     chunk.extend(value);
 }
 
-fn take_entry<'a>(chunk: &mut &'a [u8]) -> Option<Entry<'a>> {
+pub(super) fn take_entry<'a>(chunk: &mut &'a [u8]) -> Option<Entry<'a>> {
     let (key, rest): (&Key, _) = chunk.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (value, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
@@ -214,6 +259,11 @@ impl Trie {
         let mut chunk = Vec::with_capacity(self.chunk_bytes(prefix));
         self.scan(prefix).for_each(|(key, value)| put_entry(&mut chunk, (&key, &value)));
         chunk
+    }
+
+    /// The form in which the entries under `prefix` travel: packed if the trie has a salt, and else a chunk.
+    pub fn part(&self, prefix: Prefix) -> Vec<u8> {
+        if self.salt.is_some() { self.pack(prefix) } else { self.chunk(prefix) }
     }
 
     /// A digest of each entry under `prefix`, with which to ask for the part whose hash is `wanted`.

@@ -218,3 +218,31 @@ fn random_data_of_any_type_does_not_panic() {
         format!("{APEX}x TYPE{rtype} {data}").into_bytes()
     });
 }
+
+#[test]
+fn a_file_gives_the_same_zone_or_fault_wherever_it_is_cut_into_pieces() {
+    use crate::zones::{Pieces, origin, summary};
+    use septet_zone::import::{OnUnusable, import_with, spill::Scratch};
+
+    let tricky = "@ SOA a. b. (\n1 2\n3 4 5 )\n NS a.\nx 7 NS a.\ny NS b.\n; note\n NS c.\nt TXT (\n$TTL 9\n)\n\
+        $ORIGIN co.quill.\nz NS ns\nu NS (\nv.example. )\n$TTL 8\n NS w\n$ORIGIN z\nns A 192.0.2.1\n$ORIGIN quill.\n";
+    let many = String::from_iter((0..300).map(|it| format!("d{}.quill. NS ns{it}.x.\n", it % 70)));
+    let sound = tricky.replace("$TTL 9", "text");
+    let endings = ["", &many, "a NS (\nb.\n", "a NS b..\nc NS\n", "a NS b"];
+    for text in endings.map(|it| format!("{sound}{it}")).into_iter().chain([tricky.into()]) {
+        let import = |scratch: &dyn Scratch| {
+            let owner_of = |_: &_| Owner(1);
+            summary(&import_with(
+                &origin(),
+                "z",
+                text.as_bytes(),
+                owner_of,
+                OnUnusable::Stop,
+                scratch,
+            ))
+        };
+        let whole = import(&Pieces(1 << 20));
+        assert_eq!(whole.starts_with("(Trie"), !text.contains("a NS (") && !text.contains(".."));
+        (1..60).for_each(|bytes| assert_eq!(import(&Pieces(bytes)), whole, "{bytes}: {text}"));
+    }
+}

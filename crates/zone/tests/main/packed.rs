@@ -221,3 +221,46 @@ fn a_usual_delegation_takes_under_100_bytes_and_serving_it_leaves_no_copy() {
     });
     assert!(plain == from_packed && packed.trie().unpacked_entries() == 0);
 }
+
+#[test]
+fn the_packed_parts_of_a_trie_without_a_salt_make_the_same_trie() {
+    let leaves = model(&mut StdRng::seed_from_u64(1), 600);
+    let whole = Trie::from_sorted(leaves.clone());
+    let (parts, mut grafted) = (whole.parts(100), Trie::default());
+    assert_eq!(parts.len(), 8);
+    for prefix in parts {
+        let part = septet_zone::trie::Subtree::unpack(prefix, whole.pack(prefix).into(), None);
+        grafted = grafted.graft(part.unwrap());
+    }
+    assert_eq!(grafted.root(), whole.root());
+    assert!(grafted.iter().eq(whole.iter()));
+}
+
+/// Such leaves are not split again when they are checked.
+#[test]
+fn no_other_bytes_pass_for_leaves_that_share_their_shape_and_servers() {
+    let rdatas = vec![name("ns.X.quill.").into_octets()];
+    let rrsets = vec![Rrset { rtype: Rtype::NS, ttl: 60, rdatas, signature: None }];
+    let node =
+        |label| Node { rrsets: rrsets.clone(), ..Node::new(name(&format!("{label}.quill."))) };
+    let nodes = BTreeMap::from_iter(('a'..='h').map(node).map(|node| (node.key(), node)));
+    let links = nodes.iter().zip(nodes.keys().cycle().skip(1));
+    let links =
+        links.map(|((key, node), next)| (*key, Node { next: *next, ..node.clone() }.encode()));
+    let bytes = bytes_of(&on_heap(&links.collect()));
+    assert!(decode(bytes.clone()).is_some());
+
+    // A server below a leaf's own name has another form. The last leaf is not in pieces.
+    let label = bytes.windows(4).position(|it| it == b"\x02ns\x01").unwrap() + 4;
+    let below = |letter| decode([&bytes[..label], &[letter], &bytes[label + 1..]].concat());
+    assert_eq!((b'a'..=b'h').filter_map(below).count(), 1);
+
+    let number = |at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap());
+    let end_of = |record: usize| 12 + 8 * record + 4;
+    let mut padded = bytes.clone();
+    padded.insert((12 + 8 * 8 + number(4) + number(8) + number(end_of(5))) as usize, 0);
+    for at in (5..8).map(end_of) {
+        padded[at..][..4].copy_from_slice(&(number(at) + 1).to_le_bytes());
+    }
+    assert!(decode(padded).is_none());
+}

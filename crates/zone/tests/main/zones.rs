@@ -6,6 +6,10 @@ use std::fmt::Write;
 use domain::base::Rtype;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use septet_zone::import::{
+    OnUnusable, import_with,
+    spill::{InMemory, Scratch},
+};
 use septet_zone::{Delegation, Draft, ImportError, Imported, Name, Owner, Place, Record};
 
 pub const VARIED: &str = include_str!("varied.zone");
@@ -25,7 +29,41 @@ pub fn name(text: &str) -> Name {
 }
 
 pub fn import(text: impl AsRef<[u8]>) -> Result<Imported, ImportError> {
-    septet_zone::import(&origin(), "quill.zone", text.as_ref(), |_| Owner(1))
+    let import = |scratch: &dyn Scratch| {
+        let (text, owner_of) = (text.as_ref(), |_: &Name| Owner(1));
+        import_with(&origin(), "quill.zone", text, owner_of, OnUnusable::Stop, scratch)
+    };
+    let whole = import(&InMemory);
+    // One text in eight is read again, in pieces.
+    if let (length, 0) = (text.as_ref().len(), text.as_ref().len() % 8) {
+        let pieces = Pieces(length / (2 + length % 13) + 1);
+        assert_eq!(summary(&import(&pieces)), summary(&whole), "in pieces of {}", pieces.0);
+    }
+    whole.and_then(|(zone, flaw)| flaw.map_or(Ok(zone), Err))
+}
+
+/// Cuts a file into pieces of about so many bytes.
+pub struct Pieces(pub usize);
+
+impl Scratch for Pieces {
+    fn keep(&self, bytes: Vec<u8>) -> std::io::Result<bytes::Bytes> {
+        Ok(bytes.into())
+    }
+
+    fn piece_bytes(&self) -> usize {
+        self.0
+    }
+}
+
+/// All that an import has found.
+pub fn summary(result: &Result<(Imported, Option<ImportError>), ImportError>) -> String {
+    let of_zone = |(zone, flaw): &(Imported, Option<ImportError>)| {
+        let Imported { trie, serial, delegations, open_end, notes, frame, .. } = zone;
+        let kinds = [zone.was_sealed, zone.is_as_exported, zone.is_frameless_export];
+        let frame = (frame.records(), frame.data_lines(), frame.is_proven_whole());
+        format!("{:?}", (trie, serial, delegations, open_end, notes, kinds, frame, flaw))
+    };
+    result.as_ref().map_or_else(ImportError::to_string, of_zone)
 }
 
 /// A delegation in few enough variants that random edits often restore an earlier one.

@@ -16,6 +16,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind, Read, Write},
+    ops::RangeInclusive,
     os::unix::{fs::FileExt, net::UnixStream},
     path::{Path, PathBuf},
     sync::Once,
@@ -49,6 +50,25 @@ impl SegmentFolder {
             SegmentReply::Failed(code) => Err(io::Error::from_raw_os_error(code)),
             reply => Ok((reply, file)),
         }
+    }
+
+    fn names_in(&self, is_wanted: impl Fn(&str) -> bool) -> Option<BTreeSet<u64>> {
+        let entries = |dir: &Path| match fs::read_dir(dir) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Some(Vec::new())
+            }
+            entries => entries.and_then(Iterator::collect).ok(),
+        };
+        let name = |file: fs::DirEntry| u64::from_str_radix(file.file_name().to_str()?, 16).ok();
+        let mut names = BTreeSet::new();
+        for links in entries(&self.path)? {
+            if is_wanted(&links.file_name().to_string_lossy()) {
+                names.extend(entries(&links.path())?.into_iter().filter_map(name));
+            }
+        }
+        Some(names)
     }
 
     /// A name means the same file in every incarnation's folder.
@@ -95,20 +115,12 @@ impl SegmentFiles for SegmentFolder {
     }
 
     fn glance(&self) -> Option<BTreeSet<u64>> {
-        let entries = |dir: &Path| match fs::read_dir(dir) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
-            {
-                Some(Vec::new())
-            }
-            entries => entries.and_then(Iterator::collect).ok(),
-        };
-        let name = |file: fs::DirEntry| u64::from_str_radix(file.file_name().to_str()?, 16).ok();
-        let mut names = BTreeSet::new();
-        for links in entries(&self.path)? {
-            names.extend(entries(&links.path())?.into_iter().filter_map(name));
-        }
-        Some(names)
+        self.names_in(|_| true)
+    }
+
+    fn names_of(&self, incarnations: RangeInclusive<u64>) -> BTreeSet<u64> {
+        let is_wanted = |folder: &str| folder.parse().is_ok_and(|it| incarnations.contains(&it));
+        self.names_in(is_wanted).unwrap_or_default()
     }
 
     fn can_write(&self) -> bool {

@@ -85,7 +85,7 @@ impl Layout {
     }
 }
 
-fn changed_bytes(old: &Trie, new: &Trie) -> usize {
+pub fn changed_bytes(old: &Trie, new: &Trie) -> usize {
     let length = |value: Option<Cow<[u8]>>| value.map_or(0, |it| it.len());
     old.diff(new).map(|(_, [old, new])| CHANGE_BYTES + length(old).max(length(new))).sum()
 }

@@ -11,9 +11,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// New segments leave one part in so many of the limit on address space to the heap. The allocator
-/// never gives space back, so a process that has had the whole zone on its heap may lack room for both.
+/// New segments leave one part in so many of the limit on address space to the heap.
 const HEAP_RATIO: u64 = 5;
+/// The allocator never gives space back, so the heap can grow into all that it has ever had, and that
+/// counts towards its part. So much stays free besides, for a new arena or for stacks.
+const UNMAPPED_BYTES: u64 = 1 << 30;
 /// Entries leave the heap with the last version that has them there. An idle cluster keeps a version
 /// for some seconds.
 const RELEASE_TIME: Duration = Duration::from_secs(30);
@@ -30,10 +32,20 @@ pub fn map(file: &File, length: usize) -> io::Result<Bytes> {
 /// Whether the limit on address space leaves room to map so many more bytes.
 pub fn has_room_for(bytes: usize) -> bool {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let size = status.lines().find_map(|line| line.strip_prefix("VmSize:"));
-    let used_kib = size.and_then(|size| size.split_whitespace().next()?.parse::<u64>().ok());
     let limit = getrlimit(Resource::As).current.unwrap_or(u64::MAX);
-    used_kib.is_some_and(|kib| (kib << 10) + bytes as u64 <= limit - limit / HEAP_RATIO)
+    fits(&status, limit, bytes as u64).unwrap_or(false)
+}
+
+/// `status` is in the form of proc_pid_status(5).
+fn fits(status: &str, limit: u64, bytes: u64) -> Option<bool> {
+    let field = |name: &str| {
+        let rest = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(rest.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    };
+    let unmapped = limit.saturating_sub(field("VmSize:")? + bytes);
+    let idle = field("VmData:")?.saturating_sub(field("RssAnon:")?);
+    let wanted = limit / HEAP_RATIO;
+    Some(unmapped >= wanted.min(UNMAPPED_BYTES) && unmapped.saturating_add(idle) >= wanted)
 }
 
 /// For a while, all that is freed on the heap goes back to the system.
@@ -87,5 +99,19 @@ impl AsRef<[u8]> for Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         drop(self.file.take().map(|file| self.chores.send(Chore::Unmap(file))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// A founding of 160 million names has had 11 GB on its heap, when it comes to its last segments.
+    #[test]
+    fn space_that_the_heap_has_freed_counts_as_room_for_the_heap() {
+        let fits = |mapped_gb: u64, heap_gb: u64| {
+            let [size, data, heap] = [mapped_gb + 11, 11, heap_gb].map(|gb| gb << 20);
+            let status = format!("VmSize:\t{size} kB\nRssAnon:\t{heap} kB\nVmData:\t{data} kB\n");
+            super::fits(&status, 31 << 30, 8 << 20).unwrap()
+        };
+        assert_eq!([fits(17, 4), fits(17, 10), fits(19, 4)], [true, false, false]);
     }
 }

@@ -3,6 +3,8 @@
 //!
 //! These are not the segments of a journal. `journal/segments.md` has the design and its figures.
 
+mod adoption;
+mod arrivals;
 mod files;
 mod folder;
 mod layout;
@@ -10,6 +12,7 @@ mod memory;
 mod rewrite;
 mod sealed;
 
+pub use arrivals::Arrivals;
 pub use files::SegmentFiles;
 pub use folder::SegmentFolder;
 pub use layout::Layout;

@@ -5,7 +5,7 @@
 
 use super::{
     layout::{Layout, Part},
-    sealed::Segments,
+    sealed::{Segments, smallest_bytes},
 };
 use crate::{
     runtime::Reader,
@@ -25,6 +25,9 @@ use std::{
 const GOAL_PER_MILLE: u64 = 25;
 /// A replica that has just loaded the zone begins a round only if more than this differs.
 const TOLERATED_PER_MILLE: u64 = 33;
+/// Those are shares of at most so much. What differs takes several times its size on the heap of both
+/// replicas, and most of a recovery's time.
+const MAX_COUNTED_BYTES: u64 = 10 << 30;
 /// A round writes at most so many times what an image would hold without it. Until that image is
 /// written, the disk and any candidate also hold the segments that were replaced.
 const MAX_IMAGE_RATIO: u64 = 3;
@@ -33,8 +36,6 @@ const REPLACED_BYTES_PER_S: f64 = 32e6;
 /// About 20 s of one thread's work.
 pub const BYTES_PER_WRITER: u64 = 2 << 30;
 const MAX_WRITERS: u64 = 8;
-/// A part with less than one part in so many of the largest size stays in the image.
-const SMALLEST_RATIO: usize = 32;
 
 /// Why a round begins.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,14 +64,16 @@ pub struct Round {
 impl Round {
     /// Returns whether an image should follow.
     ///
-    /// During the first signing it writes the parts that are signed, and no image follows. Otherwise all
-    /// sites would write the whole zone just as they begin to serve.
+    /// The first round of a new cluster writes the imported zone, unsigned. Later ones replace those
+    /// segments as the first signing passes them.
     pub async fn run(self, clock: &impl Clock, occasion: Occasion) -> anyhow::Result<bool> {
+        let _running = self.segments.rounds.clone();
         let Some(version) = self.stored.get() else { return Ok(false) };
         let zone = &version.state().zone;
-        let (zone_bytes, books_bytes) = (zone.size_bytes(), version.state().books.size_bytes());
+        let zone_bytes = zone.size_bytes().min(MAX_COUNTED_BYTES);
+        let books_bytes = version.state().books.size_bytes();
         let layout = Layout::of(zone, Prefix::ALL, self.segments.durable(zone)?, self.max_bytes);
-        let renewal = version.state().progress.renewal;
+        let is_whole = version.seal().claim.whole;
         drop(version);
         let mut changed = layout.changed_bytes();
         if occasion == Occasion::Loaded && changed * 1000 <= zone_bytes * TOLERATED_PER_MILLE {
@@ -80,16 +83,16 @@ impl Round {
         // Without their segments, which would stay mapped.
         let bare = |part: Part| (part.segment.is_some(), Part { segment: None, ..part });
         let mut parts = Vec::from_iter(layout.0.into_iter().map(bare));
-        parts.retain(|(_, part)| renewal.has_signed(part.prefix));
         parts.sort_by_key(|(_, part)| Reverse((part.changed_bytes << 16) / part.size_bytes.max(1)));
         let at_once = changed.div_ceil(self.bytes_per_writer).clamp(1, MAX_WRITERS) as usize;
         for group in parts.chunk_by(|a, b| !a.0 && !b.0).flat_map(|it| it.chunks(at_once)) {
             let sum = |of: fn(&Part) -> usize| group.iter().map(|it| of(&it.1) as u64).sum::<u64>();
             let (has_segment, size_bytes) = (group[0].0, sum(|part| part.size_bytes));
             let left = changed - sum(|part| part.changed_bytes);
-            let has_room = self.room.check(size_bytes + left + books_bytes).is_ok();
-            let is_enough =
-                changed * 1000 <= zone_bytes * GOAL_PER_MILLE || written >= most || !renewal.whole;
+            // The image of an imported zone is packed, and is there already.
+            let image_bytes = books_bytes + if is_whole { left } else { 0 };
+            let has_room = self.room.check(size_bytes + image_bytes).is_ok();
+            let is_enough = changed * 1000 <= zone_bytes * GOAL_PER_MILLE || written >= most;
             if (has_segment && is_enough) || !has_room || self.pace.is_stopped() {
                 break;
             }
@@ -98,12 +101,13 @@ impl Round {
             if has_segment {
                 let rest = Duration::from_secs_f64(size_bytes as f64 / REPLACED_BYTES_PER_S);
                 self.pace.rest(clock, rest).await;
-            } else {
+            } else if is_whole || occasion == Occasion::Loaded {
+                // In between, the leaves that are signed next take the same memory.
                 self.segments.files.expect_free_heap();
             }
         }
         tracing::debug!(written, changed, zone_bytes, books_bytes, "wrote segments");
-        Ok(renewal.whole && (written > 0 || occasion == Occasion::Grown))
+        Ok(written > 0 || occasion == Occasion::Grown)
     }
 
     fn write_each(&self, group: &[(bool, Part)]) -> anyhow::Result<()> {
@@ -120,7 +124,7 @@ impl Round {
     fn write(&self, prefix: Prefix) -> anyhow::Result<()> {
         let Some(version) = self.stored.get() else { return Ok(()) };
         let parts = Layout::of(&version.state().zone, prefix, Vec::new(), self.max_bytes).0;
-        let mut large = parts.iter().filter(|it| it.size_bytes > self.max_bytes / SMALLEST_RATIO);
+        let mut large = parts.iter().filter(|it| it.size_bytes >= smallest_bytes(self.max_bytes));
         large.try_for_each(|part| self.segments.write(&self.cluster, &version, part.prefix))
     }
 }

@@ -96,6 +96,31 @@ fn a_damaged_record_is_skipped() {
 }
 
 #[test]
+fn a_large_record_is_compressed_but_no_file_can_claim_much_more_than_its_size() {
+    let noise = |at: u32| *blake3::hash(&(at / 2).to_le_bytes()).as_bytes();
+    let [halvable, zeros] =
+        [Vec::from_iter((0..1000).flat_map(noise)), vec![0; 32_000]].map(Bytes::from);
+    Runner::default().start(|ctx| async move {
+        let read_all = async || {
+            let mut all = Vec::new();
+            let read = |record| Some(1).inspect(|_| all.push(record));
+            (Journal::open(ctx.child("journal"), "j", u64::MAX, read).await.unwrap(), all)
+        };
+        let mut journal = read_all().await.0;
+        journal.compresses = true;
+        journal.append(&[(1, halvable.clone()), (1, zeros.clone())]).await.unwrap();
+        assert!((48_000..52_000).contains(&journal.size_bytes()));
+        drop(journal);
+
+        let bomb = lz4_flex::compress_prepend_size(&zeros);
+        let checksum = blake3::hash(&bomb).as_bytes().map(|byte| !byte);
+        let bomb = [&(bomb.len() as u32).to_be_bytes(), &checksum[..12], &bomb].concat();
+        overwrite(&ctx, "j", 0, &[bomb, contents(&ctx, "j", 0).await].concat()).await;
+        assert_eq!(read_all().await.1, [halvable, zeros]);
+    });
+}
+
+#[test]
 fn only_segments_with_nothing_newer_are_forgotten() {
     Runner::default().start(|ctx| async move {
         let (mut journal, _) = open(&ctx, 50).await;

@@ -3,13 +3,21 @@
 use super::{inheritance::on_disk, *};
 use crate::{
     runtime::runner,
-    store::segments::{Listing, Round},
+    store::segments::{Arrivals, Listing, Round},
+    sync::Spool,
 };
-use std::{collections::BTreeMap, io, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::RangeInclusive,
+    path::Path,
+    time::{Duration, UNIX_EPOCH},
+};
 
 const LIMITS: StoreLimits = StoreLimits {
     segment_bytes: 1 << 20,
     min_journal_bytes: 1 << 20,
+    peak_journal_bytes: 0,
     chunk_bytes: 1 << 20,
     min_segmented_bytes: 0,
     zone_segment_bytes: 1 << 10,
@@ -21,6 +29,8 @@ struct Disk {
     written: u64,
     opened: usize,
     is_failing: bool,
+    /// Those that only incarnation 1 has. The others are of incarnation 2.
+    earlier: BTreeSet<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -30,10 +40,18 @@ impl SegmentFiles for Files {
     fn open(&self, name: u64) -> io::Result<Bytes> {
         let mut disk = self.0.lock();
         disk.opened += 1;
+        disk.earlier.remove(&name);
         match disk.files.get(&name) {
             Some(_) if disk.is_failing => Err(io::ErrorKind::Other.into()),
             file => Ok(file.ok_or(io::ErrorKind::NotFound)?.clone().into()),
         }
+    }
+
+    fn names_of(&self, incarnations: RangeInclusive<u64>) -> BTreeSet<u64> {
+        let Disk { files, earlier, .. } = &*self.0.lock();
+        let is_theirs =
+            |name: &u64| incarnations.contains(&(2 - u64::from(earlier.contains(name))));
+        files.keys().copied().filter(is_theirs).collect()
     }
 
     fn can_write(&self) -> bool {
@@ -111,21 +129,31 @@ fn large_log() -> Log {
 }
 
 #[test]
-fn the_first_signing_writes_each_part_once_as_soon_as_it_is_signed() {
+fn the_first_signing_replaces_unsigned_segments_and_each_of_its_images_opens() {
     let (log, files) = (Log::serving(1, 4_500), Files::default());
-    let segments = Segments::new(files.clone());
-    commonware_runtime::deterministic::Runner::default().start(|ctx| async move {
-        let mut written_before = 0;
-        for (version, _) in &log.versions {
-            written_before = files.0.lock().written;
-            let round = Round { max_bytes: 32 << 10, ..round(&segments, &log, version) };
-            assert_eq!(round.run(&ctx, Occasion::Grown).await.unwrap(), version.seal().claim.whole);
-        }
-        let (zone, written) = (&log.state().zone, files.0.lock().written);
-        assert_eq!(Trie::from_segments(zone.segments()).root(), zone.root());
-        assert_eq!(written, zone.segments().len() as u64);
-        assert!(written_before > written * 3 / 4, "{written_before} of {written}");
-    });
+    let (segments, folder) = (Segments::new(files.clone()), tempfile::tempdir().unwrap());
+    let mut sizes = Vec::new();
+    for (version, _) in &log.versions {
+        let (log, segments) = (&log, &segments);
+        runner(folder.path()).start(|ctx| async move {
+            let loader = Loader { segments: Some(segments), ..loader(log) };
+            let problems = Problems::default();
+            let open =
+                Store::open(ctx.child("store"), LIMITS, Room::unknown(), loader, 0, &problems);
+            let mut store = open.await.unwrap().0;
+            store.limits.zone_segment_bytes = 32 << 10;
+            let round = Round { max_bytes: 32 << 10, ..round(segments, log, version) };
+            assert!(round.run(&ctx, Occasion::Grown).await.unwrap());
+            store.replace(version).await.unwrap();
+            let image_bytes: u64 = store.files.lock().iter().map(|it| it.size).sum();
+            let State { zone, books, .. } = version.state();
+            assert!(image_bytes < books.size_bytes() + zone.size_bytes() / 16, "{image_bytes}");
+        });
+        let (found, problems) = start(folder.path(), &[], log, &files).unwrap();
+        assert_eq!((found.height(), problems), (version.height(), 0));
+        sizes.push(files.0.lock().files.values().map(Vec::len).sum::<usize>());
+    }
+    assert!(sizes.len() == 3 && sizes.is_sorted() && sizes[2] < 100 * 4_500, "{sizes:?}");
 }
 
 #[test]
@@ -231,4 +259,31 @@ fn segments_from_before_the_raise_last_until_an_image_builds_on_new_ones() {
     assert!(zone.salt().is_some() && zone.root() == log.state().zone.root());
     assert_eq!(Trie::from_segments(zone.usable_segments()).root(), zone.root());
     assert!(files.list().unwrap().iter().all(|name| !old.contains(name)));
+}
+
+#[test]
+fn a_cold_candidate_takes_old_segments_only_if_their_owner_keeps_them_and_the_disk_is_small() {
+    let (log, dir) = (large_log(), tempfile::tempdir().unwrap());
+    let (files, version) = (predecessor(dir.path(), &log), &log.versions.last().unwrap().0);
+    let (old, summary, zone) = (files.list().unwrap(), version.summary(), &version.state().zone);
+    files.0.lock().earlier.extend(&old);
+    let candidate = |free_bytes: u64| {
+        let (room, sizes) = (Room(Arc::new(move || free_bytes)), (0, LIMITS.zone_segment_bytes));
+        Arrivals::new(Segments::new(files.clone()), (log.cluster.clone(), 2), room, sizes, false)
+    };
+    let may_begin = |it: &Arrivals, seconds| {
+        it.may_begin(UNIX_EPOCH + Duration::from_secs(seconds), Duration::ZERO)
+    };
+    let (roomy, prefix) = (candidate(1 << 30), zone.segments()[0].prefix());
+    assert!(roomy.recall(&summary, Trie::default()).is_empty() && may_begin(&roomy, 0));
+    roomy.write(&summary, zone, prefix, zone.prove_part(prefix));
+
+    // It has been killed, and finds what it had written.
+    let tight = candidate(0);
+    let kept = tight.recall(&summary, Trie::default());
+    assert_eq!(kept.root(), zone.only(prefix).root());
+    assert!(!may_begin(&tight, 0) && !may_begin(&tight, 19) && !tight.has_failed());
+    assert!(!may_begin(&tight, 20) && tight.has_failed() && !tight.check().unwrap());
+    assert_eq!(tight.recall(&summary, kept).segments().len(), old.len());
+    assert_eq!(files.list().unwrap().len(), old.len() + 1);
 }

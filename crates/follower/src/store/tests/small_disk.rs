@@ -64,6 +64,33 @@ fn an_image_that_falls_due_waits_for_room() {
 }
 
 #[test]
+fn in_a_peak_an_image_waits_for_a_minute_or_a_long_journal_but_not_on_a_tight_disk() {
+    let log = log();
+    let (log, version) = (&log, &log.versions[0].0);
+    let zone = version.state().zone.size_bytes();
+    // The sizes are in zones, and those of the disk are beyond its margin.
+    for (seconds, journal, peak, free, is_due) in [
+        (50, 5, 6, 99, false),
+        (61, 5, 6, 99, true),
+        (1, 7, 6, 99, true),
+        (1, 9, 99, 99, true),
+        (1, 5, 6, 20, true),
+    ] {
+        Runner::default().start(|ctx| async move {
+            let (mut store, _) = reopen(&ctx, log).await;
+            store.replace(version).await.unwrap();
+            (store.limits.min_journal_bytes, store.limits.peak_journal_bytes) = (0, peak * zone);
+            store.room = Room(Arc::new(move || (4 << 20) + free * zone));
+            let step = vec![1; (journal * zone) as usize].into();
+            store.journal.append(&[(u64::MAX, step)]).await.unwrap();
+            ctx.sleep(std::time::Duration::from_secs(seconds)).await;
+            store.image_if_due(version, &Problems::default());
+            assert_eq!(store.imaging.is_some(), is_due, "{seconds} s, {journal} zones");
+        });
+    }
+}
+
+#[test]
 fn a_checkpoint_of_a_transfer_gives_its_room_to_the_version() {
     let log = log();
     Runner::default().start(|ctx| async move {

@@ -32,6 +32,10 @@ pub struct Options {
     #[arg(long, value_name = "NAMES", requires = "bulk", value_parser = value_parser!(u32).range(1..=100))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bulk_per_update: Option<u32>,
+    /// How many of them it moves in a second [default: as many as it can]
+    #[arg(long, value_name = "NAMES", requires = "bulk", value_parser = value_parser!(u32).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bulk_per_s: Option<u32>,
     /// More registrars make this many attempts a second to create names, a hundred for each name
     #[arg(long, value_name = "PER_S", group = "rival", value_parser = value_parser!(u32).range(1..))]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -72,6 +76,8 @@ pub struct Deeds {
     pub saved: u64,
     /// Updates that f+1 sites refused. Strangers do not count them.
     pub refused: u64,
+    /// The longest that an attempt in a race has waited for its outcome, or until it was given up.
+    pub slowest_attempt_ms: u64,
     /// When the last rival was done.
     pub ended_ms: u64,
 }
@@ -135,6 +141,7 @@ pub(super) fn hear(run: &Run, (news, racers_ms): (Deeds, Vec<f64>)) {
     all.sent += news.sent;
     all.saved += news.saved;
     all.refused += news.refused;
+    all.slowest_attempt_ms = all.slowest_attempt_ms.max(news.slowest_attempt_ms);
     all.ended_ms = all.ended_ms.max(news.ended_ms);
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Deeds, FIRST_NAME, MAX_NAMES, Orders};
 use crate::bench::{
-    UNSAVED_MS,
+    SECOND_NS, UNSAVED_MS,
     client::{self, Clock},
     schedule::{Ended, Schedule},
 };
@@ -32,7 +32,16 @@ pub(super) async fn move_names(orders: &Orders, cluster: &Cluster) -> Result<Dee
         lines
     };
     let (names, clock) = (Vec::from_iter(orders.options.names()), client::await_start()?);
-    for some in names.chunks(per_update).take_while(|_| clock.now_ns() < orders.span_ns) {
+    let gap_ns = orders
+        .options
+        .bulk_per_s
+        .map_or(0, |per_s| per_update as u64 * SECOND_NS / u64::from(per_s));
+    for (k, some) in
+        (0..).zip(names.chunks(per_update)).take_while(|_| clock.now_ns() < orders.span_ns)
+    {
+        if k * gap_ns > clock.now_ns() {
+            tokio::time::sleep(clock.until(k * gap_ns)).await;
+        }
         attempts.send(&some.iter().map(lines).collect::<String>())?;
         attempts.settle(WINDOW_NAMES / per_update).await?;
     }
@@ -48,25 +57,27 @@ pub(super) fn storm(orders: &Orders, cluster: &Cluster, per_s: u32) -> Result<(D
     };
     let times_ns =
         |per_s| (0..).zip(orders.times_ns(f64::from(per_s) / f64::from(orders.processes)));
-    // The tag of a valid update is the time when it is due.
+    // The tag says whether it is valid, and when it is due.
     let mut schedule = Schedule::new(cluster, (0..).zip(orders.key_files.clone()))?;
     for (k, due_ns) in times_ns(per_s) {
         let script = create(FIRST_NAME + k * orders.processes / ATTEMPTS_PER_NAME);
-        schedule.add(None, k % registrars, due_ns, &script)?;
+        schedule.add((false, due_ns), k % registrars, due_ns, &script)?;
     }
     for (k, due_ns) in orders.options.storm_valid.into_iter().flat_map(times_ns) {
         let script = create(FIRST_NAME + MAX_NAMES - k * orders.processes - orders.number);
-        schedule.add(Some(due_ns), k % registrars, due_ns, &script)?;
+        schedule.add((true, due_ns), k % registrars, due_ns, &script)?;
     }
     let (mut deeds, mut valid_ms) = (Deeds::default(), Vec::new());
     schedule.run(|outcomes| {
         for Ended { tag, outcome, at_ns } in outcomes {
             match (tag, outcome) {
-                (Some(due_ns), Outcome::Saved { .. }) => {
+                ((true, due_ns), Outcome::Saved { .. }) => {
                     valid_ms.push((at_ns - due_ns) as f64 / 1e6)
                 }
-                (Some(_), _) => valid_ms.push(UNSAVED_MS),
-                (None, outcome) => {
+                ((true, _), _) => valid_ms.push(UNSAVED_MS),
+                ((false, due_ns), outcome) => {
+                    deeds.slowest_attempt_ms =
+                        deeds.slowest_attempt_ms.max((at_ns - due_ns) / 1_000_000);
                     deeds.sent += 1;
                     deeds.count(&outcome);
                 }

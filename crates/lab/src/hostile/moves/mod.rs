@@ -69,8 +69,6 @@ pub enum Verb {
     StuffPadded,
     /// Adds N kB of hellos to its block, which the voters pass on with it.
     Inflate,
-    /// Accuses the sites that `to` names in its block.
-    Accuse,
     /// Dates its block N ms ahead.
     Postdate,
     /// Dates its block N ms back.
@@ -79,6 +77,8 @@ pub enum Verb {
     Misplace,
     /// Sends a new hello every N ms, so that leaders never wait for updates.
     Hello,
+    /// Complains of an honest leader every N ms.
+    Complain,
     /// Its warden recovers it, and again N ms after each handover. The successor is hostile too.
     Ticket,
     /// The gang's links to each other and to the sites that `to` names take 1 ms, from the start.
@@ -142,6 +142,10 @@ pub enum Party {
     Honest,
     /// The view's leader.
     Leader,
+    /// The view's leader, if it may lead for the whole term.
+    Chair,
+    /// The view's leader, if it has only one view.
+    Deputy,
     /// The next term's leader.
     Next,
     /// The view's leader, if it is honest and follows a hostile one.

@@ -67,6 +67,7 @@ impl Occasion<'_> {
     fn names(&self, parties: &BTreeSet<Party>, site: Site) -> bool {
         let (is_hostile, me) = (|site| self.scene.is_hostile(site), self.scene.me().site);
         let leads_honestly = site == self.leader(0) && !is_hostile(site);
+        let has_chair = self.affairs.terms().has_chair(self.view);
         let is = |party: &Party| match party {
             Party::First => is_hostile(site) && !(1..site).any(is_hostile),
             Party::Second => is_hostile(site) && (1..site).any(is_hostile),
@@ -74,6 +75,8 @@ impl Occasion<'_> {
             Party::Ally => is_hostile(site) && site != me,
             Party::Honest => !is_hostile(site),
             Party::Leader => site == self.leader(0),
+            Party::Chair => site == self.leader(0) && has_chair,
+            Party::Deputy => site == self.leader(0) && !has_chair,
             Party::Next => site == self.leader(1),
             Party::AfterGang => leads_honestly && is_hostile(self.leader(-1)),
             Party::BeforeGang => leads_honestly && is_hostile(self.leader(1)),
@@ -150,13 +153,21 @@ impl Player {
         });
     }
 
-    async fn say_hello(&self, scene: &Scene, step: &Move) {
+    async fn gossip(&self, scene: &Scene, step: &Move) {
         for count in 0u64.. {
             let (at, mut hello) = (self.occasion(scene, None), [scene.me().site; 16]);
             hello[..8].copy_from_slice(&count.to_be_bytes());
+            let said = if step.verb == Verb::Hello {
+                Some(Gossip::Hello(hello))
+            } else {
+                scene.complaint()
+            };
             for victim in scene.victims() {
-                if self.applies(step, &at) && at.reaches(step, victim) {
-                    scene.send(Lane::Gossip, victim, encode(&Gossip::Hello(hello)));
+                if let Some(said) = &said
+                    && self.applies(step, &at)
+                    && at.reaches(step, victim)
+                {
+                    scene.send(Lane::Gossip, victim, encode(said));
                 }
             }
             scene.sleep(step.length().max(Duration::from_millis(10))).await;
@@ -217,8 +228,8 @@ impl Behaviour for Player {
     }
 
     fn run<'a>(&'a self, scene: &'a Scene) -> BoxFuture<'a, ()> {
-        let hellos = self.moves.iter().filter(|step| step.verb == Verb::Hello);
-        join_all(hellos.map(|step| self.say_hello(scene, step))).map(drop).boxed()
+        let steps = self.moves.iter().filter(|it| matches!(it.verb, Verb::Hello | Verb::Complain));
+        join_all(steps.map(|step| self.gossip(scene, step))).map(drop).boxed()
     }
 }
 
@@ -359,10 +370,6 @@ fn change(block: &mut Block, step: &Move, at: &Occasion) {
             scene.add_legally(block, numbers.filter_map(update));
         }
         Verb::Inflate => block.hellos.resize(block.hellos.len().max(count * 1_000 / 16), [0; 16]),
-        Verb::Accuse => {
-            let accused = scene.victims().into_iter().filter(|peer| at.reaches(step, *peer));
-            block.accusations = accused.map(|peer| (peer.site, u8::MAX)).collect();
-        }
         Verb::Postdate => block.time_ms = block.time_ms.saturating_add(step.amount.into()),
         Verb::Backdate => block.time_ms = block.time_ms.saturating_sub(step.amount.into()),
         Verb::Misplace => block.height += 1,

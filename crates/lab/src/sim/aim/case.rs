@@ -28,6 +28,8 @@ pub enum Scenario {
     Segments,
     /// Site 1 replaces its replica, and the candidate takes over the zone's segments
     SegmentedHandover,
+    /// The same with a cold candidate, whose segments the old replica takes in place of its own
+    ColdHandover,
 }
 
 /// The sites that the fault strikes.
@@ -153,9 +155,11 @@ impl Case {
         let is_sampled = (!is_routine || one_in(11)) && (!is_costly || one_in(5));
         // Only one or two of these steps leave two sites ahead of all others.
         let needs_every_step = is_plain || self.victims == Victims::FiveAtOnce;
-        // The other steps of these two are those of an image and of a handover.
-        let is_new = !matches!(self.scenario, Scenario::Segments | Scenario::SegmentedHandover)
-            || ["/segments", "/images"].iter().any(|place| target.place.contains(place))
+        // The other steps of these three are those of an image and of a handover.
+        let is_new = !matches!(
+            self.scenario,
+            Scenario::Segments | Scenario::SegmentedHandover | Scenario::ColdHandover
+        ) || ["/segments", "/images"].iter().any(|place| target.place.contains(place))
             || target.place == "data";
         is_wanted && is_new && self.harm.can_strike(target.op) && (needs_every_step || is_sampled)
     }

@@ -29,7 +29,7 @@ impl Scenario {
         let store_limits = match self {
             Self::Image => SMALL_STORE,
             Self::Rotation => StoreLimits { min_journal_bytes: u64::MAX, ..SMALL_STORE },
-            Self::Segments | Self::SegmentedHandover => SEGMENTED_STORE,
+            Self::Segments | Self::SegmentedHandover | Self::ColdHandover => SEGMENTED_STORE,
             _ => StoreLimits::default(),
         };
         Script { store_limits, ..Script::quiet(sites) }
@@ -42,20 +42,20 @@ impl Scenario {
         }
         world.wait_for("the founding", || Self::Founding.is_over(world, Duration::ZERO)).await?;
         let (last, quorum) = (world.script.sites, world.setup.cluster.quorum() as Site);
-        if matches!(self, Self::Segments | Self::SegmentedHandover) {
+        if matches!(self, Self::Segments | Self::SegmentedHandover | Self::ColdHandover) {
             let has_some =
                 |site| !world.warden(site).machine.disk.files("data/segments").is_empty();
             world.wait_for("segments", || world.sites().all(has_some)).await?;
             world.time.sleep(FIRST_SEGMENTS_TIME).await;
         }
         let replaced = match self {
-            Self::Handover | Self::SegmentedHandover => 1..=1,
+            Self::Handover | Self::SegmentedHandover | Self::ColdHandover => 1..=1,
             Self::Handovers => 1..=quorum,
             Self::Resharing => last..=last,
             Self::Unsealed => return hold_seals_back(world).await,
             Self::Founding | Self::Image | Self::Rotation | Self::Segments => return Ok(()),
         };
-        replaced.for_each(|site| world.warden(site).recover(false));
+        replaced.for_each(|site| world.warden(site).recover(self == Self::ColdHandover));
         if self == Self::Resharing {
             let is_near = |affairs: &Affairs| !affairs.roster.waiting.is_empty();
             world.wait_for("a ticket", || has_stored(world, is_near)).await?;
@@ -72,9 +72,11 @@ impl Scenario {
             Self::Founding => {
                 is_settled_in(1) && world.progress.saved.iter().any(|saved| saved.get() > 0)
             }
-            Self::Handover | Self::Handovers | Self::Resharing | Self::SegmentedHandover => {
-                is_settled_in(2)
-            }
+            Self::Handover
+            | Self::Handovers
+            | Self::Resharing
+            | Self::SegmentedHandover
+            | Self::ColdHandover => is_settled_in(2),
             Self::Image | Self::Rotation | Self::Segments => elapsed >= STORING_TIME,
             Self::Unsealed => !has_unsealed(world),
         }

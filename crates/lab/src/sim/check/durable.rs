@@ -36,10 +36,14 @@ impl Durable {
             self.blocks.get(update).context("it acknowledges an update in no final block")?;
         let (height, record) = (block.height, borsh::to_vec(block)?);
         self.acknowledged_height = self.acknowledged_height.max(height);
+        // The journal compresses large blocks.
+        let short = std::cell::LazyCell::new(|| lz4_flex::compress_prepend_size(&record));
         let (mut holders, others): (Vec<_>, Vec<_>) = world.sites().partition(|site| {
             let warden = world.warden(*site);
-            let holds =
-                |it| warden.machine.disk.safely_holds(&format!("data/{it}/blocks"), &record);
+            let holds = |it| {
+                let (disk, path) = (&warden.machine.disk, format!("data/{it}/blocks"));
+                disk.safely_holds(&path, &record) || disk.safely_holds(&path, &short)
+            };
             is_faulty(&warden) || ticketed(&warden).any(holds)
         });
         // Loading a version costs far more, so only as many are loaded as it takes.

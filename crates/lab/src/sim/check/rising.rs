@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use septet_ledger::Site;
 use std::{collections::BTreeMap, time::Duration};
 
-/// As in `docs/promises.md`: a site counts as faulty for so long after its fault has ended.
+/// As in `crates/check/README.md`: a site counts as faulty for so long after its fault has ended.
 const RETURNING: Duration = Duration::from_secs(5);
 
 /// The serials that had been seen when a query was sent to a site.

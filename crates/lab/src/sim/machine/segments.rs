@@ -7,7 +7,7 @@ use rand::RngExt;
 use septet_follower::store::SegmentFiles;
 use septet_ledger::handover::segment_file_name;
 use septet_replica::files::FileSystem;
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
 const ROOT: &str = "data/segments";
 
@@ -15,13 +15,11 @@ const ROOT: &str = "data/segments";
 pub struct Links {
     life: Arc<Life>,
     own: String,
-    /// It has no sources.
-    is_cold: bool,
 }
 
 impl Links {
-    pub fn new(life: Arc<Life>, is_cold: bool) -> Self {
-        Self { own: format!("{ROOT}/{}", life.incarnation), life, is_cold }
+    pub fn new(life: Arc<Life>) -> Self {
+        Self { own: format!("{ROOT}/{}", life.incarnation), life }
     }
 
     fn path(&self, name: u64) -> String {
@@ -32,8 +30,7 @@ impl Links {
 impl SegmentFiles for Links {
     fn open(&self, name: u64) -> io::Result<Bytes> {
         let (disk, path) = (&self.life.machine.disk, self.path(name));
-        if !self.is_cold
-            && disk.node(&path).is_err()
+        if disk.node(&path).is_err()
             && let Some(other) =
                 disk.files(ROOT).iter().find(|it| it.ends_with(&segment_file_name(name)))
         {
@@ -42,6 +39,15 @@ impl SegmentFiles for Links {
             self.life.link(disk.file(other)?, &path)?;
         }
         Ok(disk.file(&path)?.lock().cached.clone().into())
+    }
+
+    fn names_of(&self, incarnations: RangeInclusive<u64>) -> BTreeSet<u64> {
+        let name = |path: &String| {
+            let (folder, file) = path.strip_prefix(ROOT)?.strip_prefix('/')?.split_once('/')?;
+            folder.parse::<u64>().ok().filter(|it| incarnations.contains(it))?;
+            u64::from_str_radix(file, 16).ok()
+        };
+        self.life.machine.disk.files(ROOT).iter().filter_map(name).collect()
     }
 
     fn can_write(&self) -> bool {

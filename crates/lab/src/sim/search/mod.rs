@@ -18,7 +18,7 @@ mod workers;
 
 pub use archive::Goal;
 pub use plan::AttackPlan;
-pub(super) use story::{Story, bench, script};
+pub(super) use story::{Story, script};
 
 use super::{Bug, Figures, Outcome, Plot, Trial, on_one_thread, play_at, play_here};
 use crate::hostile::moves::Verb;
@@ -62,9 +62,9 @@ pub struct Options {
     #[arg(long, group = "timed", conflicts_with = "hostile")]
     pub plan: Option<AttackPlan>,
     /// This site has lost its turns as leader before the attack begins. May be given twice
-    #[arg(long, value_name = "ID", requires = "timed", conflicts_with = "measure")]
+    #[arg(long, value_name = "ID", requires = "timed")]
     pub benched: Vec<Site>,
-    /// The claims to break, between handovers and at one [default: 16 D + 400, 19 D + 400]
+    /// The claims to break, between handovers and at one [default: 15 D + 300, 19 D + 400]
     #[arg(long, value_name = "MS", num_args = 2, requires = "timed", conflicts_with = "measure")]
     pub bounds: Vec<u64>,
 }
@@ -99,7 +99,7 @@ impl Bounds {
     /// Those of docs/latency.md, for sites that are all as far apart as the farthest two.
     pub fn of(delays: Delays) -> Self {
         let delay_ms = delays.longest().as_millis() as u64;
-        Self { between_handovers_ms: 16 * delay_ms + 400, at_handover_ms: 19 * delay_ms + 400 }
+        Self { between_handovers_ms: 15 * delay_ms + 300, at_handover_ms: 19 * delay_ms + 400 }
     }
 
     /// Whether a run has kept to them, and has marked no answer.

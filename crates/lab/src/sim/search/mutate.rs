@@ -45,9 +45,9 @@ fn weight(verb: &Verb) -> u32 {
         Verb::Drop | Verb::Delay => 24,
         Verb::Censor | Verb::Abstain | Verb::Dangle => 8,
         Verb::Nullify | Verb::HideFence | Verb::Forge | Verb::Drag => 5,
-        Verb::Omit | Verb::Shun => 3,
+        Verb::Omit | Verb::Shun | Verb::StuffPadded => 3,
         Verb::Equivocate | Verb::HideRelease | Verb::HideGrant | Verb::Shortcut => 3,
-        Verb::Finalize | Verb::Accuse | Verb::Hello | Verb::Ticket | Verb::CensorNotices => 2,
+        Verb::Finalize | Verb::Complain | Verb::Hello | Verb::Ticket | Verb::CensorNotices => 2,
         _ => 1,
     }
 }
@@ -64,7 +64,7 @@ fn object(verb: Verb) -> Object {
     use Verb::*;
     match verb {
         Ticket | Shortcut | Register | Pad => Object::Other,
-        Censor | CensorNotices | Forge | Repeat | Stuff | Accuse => Object::Block,
+        Censor | CensorNotices | Forge | Repeat | Stuff => Object::Block,
         Omit | Shun | Drag => Object::Block,
         StuffPadded | Inflate | Postdate | Backdate | Misplace => Object::Block,
         _ => Object::Message,
@@ -202,7 +202,7 @@ impl Mutator {
             Verb::Forge | Verb::Stuff | Verb::StuffPadded => self.pick(&[1, 1, 8, 64]),
             Verb::Repeat => self.dice.random_range(1..=7),
             Verb::Postdate | Verb::Backdate => self.pick(&[100, 1_000, 5_000, 9_900, 60_000]),
-            Verb::Hello => self.pick(&[20, 100]),
+            Verb::Hello | Verb::Complain => self.pick(&[20, 100]),
             Verb::Ticket => self.dice.random_range(1..=3_000),
             Verb::Register => self.pick(&[10, 100]),
             Verb::Pad => self.pick(&[30, 300]),
@@ -238,7 +238,7 @@ impl Mutator {
     }
 
     fn draw_recipients(&mut self, step: &mut Move) {
-        if object(step.verb) == Object::Block && step.verb != Verb::Accuse {
+        if object(step.verb) == Object::Block {
             return;
         }
         let is_by_part = object(step.verb) == Object::Message && self.dice.random_ratio(1, 4);
@@ -253,13 +253,15 @@ impl Mutator {
 
     fn draw_leaders(&mut self, step: &mut Move) {
         use Party::*;
-        const PARTS: [&[Party]; 8] = [
+        const PARTS: [&[Party]; 10] = [
             &[Own],
             &[Own, Ally],
             &[Honest],
             &[Honest],
             &[First],
             &[Second],
+            &[Chair],
+            &[Deputy],
             &[AfterGang],
             &[BeforeGang],
         ];

@@ -15,7 +15,6 @@ use crate::{
         world::{TICK, World},
     },
 };
-use clap::ValueEnum;
 use commonware_macros::select;
 use futures::{FutureExt, future::join_all};
 use septet_ledger::Site;
@@ -32,15 +31,20 @@ pub struct Story {
     pub choose: Box<dyn Fn() -> Option<AttackPlan> + Send + Sync>,
 }
 
-/// All honest updates are one registrar's, which is far within its share.
-pub fn script() -> Script {
-    Script { delegations: 64, bulk_registrars: 1, ..measure::script(&Trial::default()) }
+/// Unless the `trial` names registrars, all honest updates are one's, which is far within its share.
+pub fn script(trial: &Trial) -> Script {
+    match trial.registrars {
+        Some(_) => measure::script(trial),
+        None => {
+            Script { delegations: 64, bulk_registrars: 1, ..measure::script(&Trial::default()) }
+        }
+    }
 }
 
 impl Story {
     pub async fn tell(&self, world: &World) -> Result<(), Violation> {
         measure::prepare(world).await?;
-        bench(world, &self.benched).await?;
+        crate::sim::seats::bench(world, &self.benched).await?;
         let Some(plan) = (self.choose)() else { return Ok(()) };
         world.time.sleep(Duration::from_millis(plan.wait_ms.into())).await;
 
@@ -54,32 +58,6 @@ impl Story {
             _ = attack => Ok(()),
         }
     }
-}
-
-/// Has all sites accuse `sites`, so gravely that no hostile site takes their place on the bench.
-pub async fn bench(world: &World, sites: &[Site]) -> Result<(), Violation> {
-    if sites.is_empty() {
-        return Ok(());
-    }
-    let to = sites.iter().map(|site| Party::value_variants()[usize::from(*site) - 1]).collect();
-    let tell_all = |moves: Arc<[Move]>| {
-        for process in world.sites().filter_map(|site| world.warden(site).answering()) {
-            process.tap.hostile.make_moves(moves.clone(), world.time.date());
-        }
-    };
-    tell_all([Move { to, ..Move::new(Verb::Accuse) }].into());
-    let are_benched = || {
-        let inside = world.warden(1).answering().and_then(|process| process.tap.hostile.inside());
-        let Some(affairs) = inside.map(|inside| inside.head().1) else { return false };
-        let schedule = &affairs.schedule;
-        // The rotation follows after a notice, and one change at a time.
-        (0..7).all(|turn| !sites.contains(&schedule.leader(u64::MAX / 4 + turn)))
-    };
-    world.wait_for("the benching", are_benched).await?;
-    tell_all([].into());
-    let delay = world.setup.cluster.genesis.settings.delays.longest();
-    world.time.sleep(21 * (2 * delay + 5 * TICK)).await;
-    Ok(())
 }
 
 /// Keeps every process of the gang's sites hostile, successors too. It does not end.

@@ -113,6 +113,13 @@ impl Load {
     /// The same for the `honest` sites, which may blame all others.
     #[track_caller]
     pub fn audit_among(self, cluster: &Cluster, honest: &[Site]) {
+        self.audit_counts(cluster, honest);
+        super::assert_key_is_kept(cluster, honest);
+    }
+
+    /// The same for a cluster whose zone key may have been rolled.
+    #[track_caller]
+    pub fn audit_counts(self, cluster: &Cluster, honest: &[Site]) {
         self.wait_for_rounds(1);
         self.shared.stop.store(true, Ordering::Relaxed);
         wait_until("the last updates are saved", || self.writers.iter().all(|w| w.is_finished()));
@@ -128,7 +135,6 @@ impl Load {
             }
         }
         self.runtime.shutdown_background();
-        super::assert_key_is_kept(cluster, honest);
         let others = Vec::from_iter(cluster.sites().filter(|site| !honest.contains(site)));
         let names_other = |line: &str| others.iter().any(|s| line.contains(&format!(" site={s} ")));
         for &site in honest {

@@ -54,7 +54,7 @@ impl Fate {
 }
 
 /// Asks no other site, since a paused one takes seconds to give no answer.
-fn status(cluster: &Cluster, site: Site) -> Status {
+pub fn status(cluster: &Cluster, site: Site) -> Status {
     let mut alone = cluster.description().clone();
     alone.replicas.retain(|replica| replica.id == site);
     septet_client::status(&alone).remove(0).unwrap_or_default()

@@ -143,6 +143,23 @@ fn unbound_gets_no_stale_answer_from_two_sites_that_are_cut_off_or_come_back() {
     });
 }
 
+#[test]
+fn beside_two_dead_sites_both_ends_of_a_cut_link_answer_for_new_names() {
+    let cluster = small_cluster().lab().args(["--partitions"]).start();
+    (6..=7).for_each(|site| cluster.kill(site));
+    cluster.cut([(1, 2), (2, 1)]);
+    for name in ["first.quill.", "second.quill."] {
+        save_secure(&cluster, name);
+        for site in 1..=5 {
+            wait_until("it has the name, unmarked", || {
+                let reply = cluster.ask(site, name, Rtype::DS);
+                reply.is_ok_and(|it| !it.marked && it.records(Rtype::DS).count() == 1)
+            });
+        }
+    }
+    assert!(cluster.log(1).contains("goes through a third"));
+}
+
 /// The seal comes two delays after the acknowledgments, and all sites are killed in between. On busy
 /// cores the seal may win, and the name must then be served.
 #[test]

@@ -30,7 +30,7 @@ fn forged_referrals_and_replays_never_match_three_sites() {
     let siege = Siege::by(NEIGHBOURS, "replay,forge-referral");
     let (cluster, name) = (&siege.cluster, Zone::new(200).name(0));
     // The load's updates would be refused, or counted twice, if old ones took effect again.
-    siege.has_done("proposed old updates again", 4);
+    siege.has_led("proposed old updates again", 4);
     cluster.save("r1", "update add new.quill. 60 NS ns.example.");
     for site in cluster.sites() {
         let reply = cluster.query(site, &name, Rtype::NS);

@@ -39,8 +39,8 @@ fn a_flood_in_every_lane_and_at_every_transfer_port_is_borne() {
 
 #[test]
 fn garbled_messages_blocks_and_requests_are_borne() {
-    let siege = Siege::by(APART, "garble");
-    siege.has_done("garbled a message", 4096).has_done("proposed a garbled block", 8);
+    let siege = Siege::by(CHAIRS, "garble");
+    siege.has_done("garbled a message", 4096).has_led("proposed a garbled block", 8);
     siege.has_done("garbled a request", 64).both_are_named();
     siege.assert_withstood();
 }

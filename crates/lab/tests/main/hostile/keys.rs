@@ -50,23 +50,21 @@ fn bad_dealings_leave_no_honest_site_without_its_share() {
 
 #[test]
 fn forged_and_endless_tickets_put_off_no_recovery() {
-    let siege = Siege::by(APART, "forge-notices");
+    let siege = Siege::by(NEIGHBOURS, "forge-notices");
     siege.has_done("forged tickets", 8);
     // Real tickets, one after the other, as a hostile warden would issue them.
     thread::scope(|scope| {
-        scope.spawn(|| (0..3).for_each(|_| siege.recover(3, &[])));
+        scope.spawn(|| (0..3).for_each(|_| siege.recover(7, &[])));
         scope.spawn(|| siege.recover(6, &[]));
         siege.recover(1, &[]);
     });
     let incarnations = siege.cluster.status().into_iter().map(|s| s.unwrap().incarnation);
-    assert_eq!(incarnations.collect::<Vec<_>>(), [2, 1, 4, 1, 1, 2, 1]);
-    // One of them may have led no view while a notice was waiting, and only a recovery brings more.
-    wait_until("both hostile sites have proposed a decoy", || {
-        siege.recover(1, &[]);
-        siege.gang.iter().all(|site| siege.cluster.log(*site).contains("proposed a decoy for"))
-    });
+    assert_eq!(incarnations.collect::<Vec<_>>(), [2, 1, 1, 1, 1, 2, 4]);
+    // Only a recovery brings more notices.
+    let has_decoyed = |site| siege.did(site, "proposed a decoy for a notice", 1);
+    siege.lead_until("both have proposed a decoy", has_decoyed, || siege.recover(1, &[]));
     wait_until("the behaviour has stayed with the site", || {
-        siege.cluster.log(3).lines().any(|l| l.starts_with("[4] ") && l.contains("forged tickets"))
+        siege.cluster.log(7).lines().any(|l| l.starts_with("[4] ") && l.contains("forged tickets"))
     });
     siege.assert_withstood();
 }

@@ -17,25 +17,25 @@ fn silent_sites_are_not_waited_for() {
     siege.assert_withstood();
 }
 
-/// The timeouts let each waste 270 ms. With less, a busy machine makes honest leaders as slow.
+/// Each is a delay and most of the slack late. With less, a busy machine makes honest leaders as slow.
 #[test]
 fn slow_leaders_lose_their_turns_and_again_after_probation() {
-    let builder = Cluster::builder().zone(&Zone::new(200)).args(["--site-delay", "200ms"]);
-    let siege = Siege::of(builder, NEIGHBOURS, "slow-leader");
-    siege.has_done("delayed its proposal", 8).both_lose_their_turns();
+    let builder = Cluster::builder().zone(&Zone::new(200)).args(["--delay-ms", "200"]);
+    let siege = Siege::of(builder, CHAIRS, "slow-leader");
+    siege.both_are_benched().has_led("delayed its proposal", 8);
 
     siege.cluster.attack("");
     let is_out = |site| siege.not_leading().contains(&site);
-    wait_until("their terms have ended", || !is_out(6) && !is_out(7));
-    siege.cluster.attack("6=slow-leader 7=slow-leader");
-    siege.both_lose_their_turns();
+    wait_until("their time on the bench has ended", || !is_out(5) && !is_out(7));
+    siege.cluster.attack("5=slow-leader 7=slow-leader");
+    siege.both_are_benched();
     siege.assert_withstood();
 }
 
 #[test]
 fn leaders_that_withhold_blocks_lose_their_turns() {
-    let siege = Siege::by(NEIGHBOURS, "withhold");
-    siege.has_done("withheld a block", 8).both_lose_their_turns();
+    let siege = Siege::by(CHAIRS, "withhold");
+    siege.both_are_benched().has_led("withheld a block", 8);
     siege.assert_withstood();
 }
 
@@ -43,7 +43,7 @@ fn leaders_that_withhold_blocks_lose_their_turns() {
 #[test]
 fn leaders_that_revoke_their_blocks_achieve_nothing() {
     let siege = Siege::by(NEIGHBOURS, "revoke");
-    siege.has_done("revoked its block", 16);
+    siege.has_led("revoked its block", 16);
     siege.assert_withstood();
 }
 
@@ -51,41 +51,41 @@ fn leaders_that_revoke_their_blocks_achieve_nothing() {
 #[test]
 fn updates_that_are_hidden_behind_a_forgery_are_saved() {
     let builder = Cluster::builder().zone(&Zone::new(200)).args(["--delay-ms", "25"]);
-    let siege = Siege::of(builder, [1, 4], "starve");
-    siege.has_done("hid updates behind a forgery", 4);
+    let siege = Siege::of(builder, NEIGHBOURS, "starve");
+    siege.has_led("hid updates behind a forgery", 4);
     siege.assert_withstood();
 }
 
 #[test]
 fn leaders_that_drag_out_every_view_and_help_with_nothing_lose_nothing_for_others() {
     let siege = Siege::by(NEIGHBOURS, "grind");
-    siege.has_done("wasted a view", 4);
+    siege.has_led("wasted a view", 4);
     siege.assert_withstood();
 }
 
 #[test]
 fn leaders_that_stuff_their_blocks_with_a_registrars_updates_lose_nothing_for_others() {
-    let siege = Siege::by(APART, "stuff");
-    wait_until("a stuffed name has been in the zone", || {
-        let asked = siege.cluster.ask(1, "stuffed-3-0-0.quill.", Rtype::NS);
+    let siege = Siege::by(CHAIRS, "stuff");
+    let is_stuffed = |_| {
+        let asked = siege.cluster.ask(1, "stuffed-7-0-0.quill.", Rtype::NS);
         asked.is_ok_and(|reply| reply.rcode == Rcode::NOERROR)
-    });
-    siege.has_done("stuffed a block", 2);
+    };
+    siege.lead_until("a stuffed name has been in the zone", is_stuffed, || {});
+    siege.has_led("stuffed a block", 2);
     siege.assert_withstood();
 }
 
 #[test]
 fn censors_lose_their_turns() {
-    let siege = Siege::by(APART, "censor");
-    siege.has_done("left waiting updates out", 2).both_lose_their_turns();
+    let siege = Siege::by(CHAIRS, "censor");
+    siege.both_are_benched().has_led("left waiting updates out", 2);
     siege.assert_withstood();
 }
 
-/// Its turn is too short for anyone to be sure that it had an update, so it may keep its turns.
 #[test]
 fn hasty_censors_keep_no_update_out() {
-    let siege = Siege::by(NEIGHBOURS, "hasty-censor");
-    siege.has_done("left waiting updates out", 2);
+    let siege = Siege::by(CHAIRS, "hasty-censor");
+    siege.both_are_benched().has_led("left waiting updates out", 2);
     siege.assert_withstood();
 }
 
@@ -94,7 +94,8 @@ fn hasty_censors_keep_no_update_out() {
 fn honest_leaders_cannot_be_framed() {
     let builder = Cluster::builder().zone(&Zone::new(200)).args(["--site-delay", "200ms"]);
     let siege = Siege::of(builder, APART, "frame");
-    siege.has_done("accused honest leaders", 32).has_done("kept a block from the next leader", 32);
+    siege.has_done("complained of an honest leader", 32);
+    siege.has_done("voted to nullify an honest leader's view", 256);
     let out = siege.not_leading();
     assert!(out.iter().all(|site| siege.gang.contains(site)), "{out:?} have lost their turns");
     siege.assert_withstood();
@@ -103,14 +104,14 @@ fn honest_leaders_cannot_be_framed() {
 #[test]
 fn two_blocks_for_one_height_make_one_history() {
     let siege = Siege::by(NEIGHBOURS, "equivocate");
-    siege.has_done("sent a second block", 2).has_done("voted for two blocks", 4);
+    siege.has_led("sent a second block", 2).has_led("voted for two blocks", 4);
     siege.assert_withstood();
 }
 
 #[test]
 fn forged_updates_take_no_effect_and_hide_no_real_one() {
-    let siege = Siege::by(APART, "forge-updates");
-    siege.has_done("proposed forged updates", 8);
+    let siege = Siege::by(CHAIRS, "forge-updates");
+    siege.has_led("proposed forged updates", 8);
     siege.load.wait_for_rounds(2);
     for site in siege.honest() {
         let reply = siege.cluster.query(site, &format!("{FORGED_LABEL}.quill."), Rtype::NS);
@@ -136,8 +137,8 @@ fn false_block_times_move_the_clock_by_seconds_at_most() {
         assert!(behind_s <= 1800, "the date is {behind_s} s behind");
         Some(ahead_s)
     };
-    wait_until("the clock has been pushed ahead", || ahead_s() > Some(2));
-    siege.has_done("proposed a false time", 2);
+    siege.lead_until("the clock has been pushed ahead", |_| ahead_s() > Some(2), || {});
+    siege.has_led("proposed a false time", 2).has_done("reported a false uptime", 16);
     siege.load.wait_for_rounds(2);
     wait_until("the clock has been read again", || ahead_s().is_some());
     siege.assert_withstood();

@@ -9,19 +9,24 @@ mod registrar;
 mod sockets;
 mod work;
 
-use crate::faults::load::{Load, Weight};
+use crate::faults::{
+    load::{Load, Weight},
+    status,
+};
 use septet_lab::{
     Rtype,
-    cluster::{Builder, Cluster, wait_until},
+    cluster::{Builder, Cluster, poll, wait_until},
     outside::{Security, delv},
     zone::Zone,
 };
 use septet_ledger::{Site, Status};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-/// They lead one after the other.
+/// The first chair and its deputy, where all sites are equally far apart.
 const NEIGHBOURS: [Site; 2] = [6, 7];
-/// They leave the honest leaders as few turns in a row as they can.
+/// The first two chairs.
+const CHAIRS: [Site; 2] = [5, 7];
+/// Neither leads while the first chair does its duty.
 const APART: [Site; 2] = [3, 6];
 
 /// A cluster under load and under attack.
@@ -51,14 +56,60 @@ impl Siege {
         self.cluster.status().into_iter().flatten().filter(|s| sites.contains(&s.id)).collect()
     }
 
-    /// Waits until both have done it so many `times`, which is a power of two.
+    /// Whether `site` has done it so many `times`, which is a power of two.
+    fn did(&self, site: Site, deed: &str, times: u32) -> bool {
+        self.cluster.log(site).contains(&format!("attack: {deed} times={times}\n"))
+    }
+
+    /// Waits until both have.
     #[track_caller]
     fn has_done(&self, deed: &str, times: u32) -> &Self {
-        let line = format!("attack: {deed} times={times}\n");
-        wait_until(&format!("both hostile sites have logged `{line}`"), || {
-            self.gang.iter().all(|site| self.cluster.log(*site).contains(&line))
+        wait_until(&format!("both hostile sites have {deed} {times} times"), || {
+            self.gang.iter().all(|site| self.did(*site, deed, times))
         });
         self
+    }
+
+    /// The same for what only a leader can do.
+    #[track_caller]
+    fn has_led(&self, deed: &str, times: u32) -> &Self {
+        let what = format!("both hostile sites have {deed} {times} times");
+        self.lead_until(&what, |site| self.did(site, deed, times), || {})
+    }
+
+    /// Gives each of the two the chair, again and again, until it `is_done`. A site that has lost the chair
+    /// gets it back only when all others have had it, so those are unseated. A hostile chair is `provoked`.
+    #[track_caller]
+    fn lead_until(&self, what: &str, is_done: impl Fn(Site) -> bool, provoke: impl Fn()) -> &Self {
+        wait_until(what, || {
+            let chair = self.chair();
+            let waiting = Vec::from_iter(self.gang.into_iter().filter(|site| !is_done(*site)));
+            match chair {
+                _ if waiting.is_empty() => return true,
+                Some(chair) if waiting.contains(&chair) => provoke(),
+                Some(chair) => self.unseat(chair),
+                None => {}
+            }
+            false
+        });
+        self
+    }
+
+    /// By the log, as far as an honest site has executed it.
+    fn chair(&self) -> Option<Site> {
+        status(&self.cluster, self.honest()[0]).chair
+    }
+
+    /// Pauses `chair` until the others have quit it. If they lack a quorum for that, it quits when it wakes.
+    fn unseat(&self, chair: Site) {
+        let witness = self.honest().into_iter().find(|site| *site != chair).unwrap();
+        let terms = || self.cluster.log(witness).matches("another site leads").count();
+        let before = terms();
+        self.cluster.pause(chair);
+        poll(Duration::from_secs(2), || (terms() > before).then_some(()));
+        self.cluster.resume(chair);
+        // The log shows the next chair only with its first block, or with its deputy's.
+        poll(Duration::from_secs(2), || (self.chair() != Some(chair)).then_some(()));
     }
 
     /// Whom the running honest replicas have caught.
@@ -84,13 +135,13 @@ impl Siege {
     }
 
     fn not_leading(&self) -> Vec<Site> {
-        self.statuses(&self.honest()).pop().expect("an honest site runs").not_leading
+        status(&self.cluster, self.honest()[0]).not_leading
     }
 
+    /// They are given the chair if they lack it, and must lose it by their own deeds.
     #[track_caller]
-    fn both_lose_their_turns(&self) -> &Self {
-        wait_until("both have lost their turns", || self.not_leading() == self.gang);
-        self
+    fn both_are_benched(&self) -> &Self {
+        self.lead_until("both are benched", |_| self.not_leading() == self.gang, || {})
     }
 
     #[track_caller]

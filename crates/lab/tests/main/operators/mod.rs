@@ -1,9 +1,11 @@
 //! What operators do, by the very commands of their documents.
 
 mod actions;
+mod all_at_once;
 pub(crate) mod dates;
 mod estates;
 mod folders;
+mod follow;
 mod harmed_survivors;
 mod keys;
 mod log;
@@ -17,6 +19,7 @@ mod second_founding;
 mod snapshots;
 mod sync;
 mod token;
+mod undo;
 
 use septet_lab::{
     Rcode, Rtype,

@@ -274,7 +274,7 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     let mut wardens = refound(&shell, &ports);
     let new = shell.wait_until_all_serve("new-cluster.json");
     let servers: Vec<_> = new.replicas.iter().map(|replica| replica.dns_address()).collect();
-    // A site that has just started has 5 s (docs/promises.md), and refuses whenever it lacks a lease.
+    // A site that has just started has 5 s (crates/check/README.md), and refuses whenever it lacks a lease.
     let deadline = Instant::now() + Duration::from_secs(5);
     let ask = |name, rtype| answer_by(deadline, servers[0], name, rtype);
     let (seal, soa) = (ask("_seal.quill.", Rtype::TXT), ask("quill.", Rtype::SOA));

@@ -196,7 +196,7 @@ fn no_mix_of_faults_revives_anything_or_puts_the_time_ahead() {
                 let is_late = clock.reckoning.latest_ms() + slack_ms < true_ms;
                 assert!(!(has_executed && is_late), "seed {seed}: what has expired takes effect");
                 assert!(clock.steady_ms <= true_ms - began_ms + 1_000, "seed {seed}: it is fast");
-                if fault == 6 && turn >= 15 && !may_need_order {
+                if fault == 6 && turn >= 11 && !may_need_order {
                     let is_ahead = clock.presumed_ms() > true_ms + slack_ms;
                     assert!(has_executed && !is_ahead, "seed {seed}: updates wait");
                 }

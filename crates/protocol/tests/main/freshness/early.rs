@@ -24,6 +24,7 @@ pub enum Mutant {
     EarlyReleaseNamesNobody,
     GrantHidesEarlyRelease,
     AnyThreeAttest,
+    LeaderTrustsItself,
     HolderAsksTheNextBystanders,
 }
 
@@ -81,8 +82,12 @@ impl Knowledge {
 }
 
 /// Site 1, which learns of hidden finalizations, is a bystander in every other view.
+fn leaders(view: u64) -> [u8; 2] {
+    if view.is_multiple_of(2) { [1, 2] } else { [3, 6] }
+}
+
 fn bystanders(view: u64) -> Bystanders {
-    Bystanders::all_but(if view.is_multiple_of(2) { [1, 2] } else { [3, 6] })
+    Bystanders::all_but(leaders(view))
 }
 
 fn digest(place: usize) -> [u8; 32] {
@@ -175,6 +180,8 @@ impl World {
             let view = self.proposals[block].view;
             let attesters = if self.has(Mutant::AnyThreeAttest) {
                 Bystanders::default()
+            } else if self.has(Mutant::LeaderTrustsItself) {
+                Bystanders::all_but(leaders(view).into_iter().filter(|it| *it != replica.me.site))
             } else {
                 bystanders(view)
             };
@@ -310,7 +317,7 @@ fn every_clause_for_early_fences_is_needed() {
         FenceEndsWithoutNullification, NullifiedAncestorIsNotFenced, FenceEndsAtExecution,
         TipNeedNotBeFenced, NoEarlyFloor, EarlyFloorHasNoHeight,
         EarlyReleaseNamesNobody, GrantHidesEarlyRelease,
-        AnyThreeAttest, HolderAsksTheNextBystanders,
+        AnyThreeAttest, LeaderTrustsItself, HolderAsksTheNextBystanders,
     ];
     let is_stale =
         |seed, mutant| World::play(seed, Some(super::Mutant::Early(mutant))).stale_answers > 0;

@@ -1,7 +1,7 @@
 //! All that bends commonware's Simplex, by way of the runtime that its engine is given.
 //!
-//! - **Timeouts.** Simplex takes two fixed timeouts, and ours depend on the leader and on what has
-//!   happened. So it is given two that are years long, and a sleep of that length is handed to the
+//! - **Timeouts.** Simplex takes three fixed timeouts, and ours depend on the leader and on what has
+//!   happened. So it is given ones that are decades long, and such a sleep is handed to the
 //!   [`ViewTimer`]. This could go if the application could expire a view.
 //! - **Disk errors.** Simplex panics on them, so the [`Alarm`] keeps them from it. This could go if
 //!   the engine returned errors.
@@ -20,7 +20,6 @@ use crate::votes::journal::{Section, Sections};
 use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use futures::future::Either;
 use septet_follower::runtime::Runtime;
-use septet_protocol::pacemaker::Awaited;
 use std::{
     ops::RangeInclusive,
     sync::Arc,
@@ -60,12 +59,10 @@ impl<E: Runtime> Clock for EngineRuntime<E> {
     }
 
     fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        let awaited = match at.duration_since(self.current()).unwrap_or_default() {
-            left if (DECADE..=PROPOSAL_TIMEOUT).contains(&left) => Awaited::Proposal,
-            left if (PROPOSAL_TIMEOUT..=VIEW_TIMEOUT).contains(&left) => Awaited::Votes,
-            _ => return Either::Left(self.inner.sleep_until(at)),
-        };
-        Either::Right(self.timer.expiry(self.clock.clone(), awaited))
+        match at.duration_since(self.current()).is_ok_and(|left| left >= DECADE) {
+            true => Either::Left(self.timer.expiry(self.clock.clone())),
+            false => Either::Right(self.inner.sleep_until(at)),
+        }
     }
 }
 

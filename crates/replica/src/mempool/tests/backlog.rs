@@ -1,6 +1,9 @@
 //! The work for a block or a tick does not grow with the backlog, and nothing is overlooked in one.
 
-use super::*;
+use super::{
+    oversight::{oversee, under_a_chair},
+    *,
+};
 use septet_ledger::update::Verified;
 
 const OWNERS: u32 = 20;
@@ -18,7 +21,7 @@ fn hand_in(pool: &mut Pool, owner: u32, update: &Bytes, waiter: Waiter) {
 }
 
 /// Each of the registrars has sent so many updates to all sites.
-fn backlog(log: &Log, each: u32) -> Pool {
+pub(super) fn backlog(log: &Log, each: u32) -> Pool {
     let updates = Vec::from_iter((0..OWNERS).map(|owner| verified(&ordinary(log, owner, 0))));
     let mut pool = Pool::default();
     for (number, owner) in (0..each * OWNERS).zip((0..OWNERS).cycle()) {
@@ -28,66 +31,57 @@ fn backlog(log: &Log, each: u32) -> Pool {
     pool
 }
 
-fn censors_with_an_empty_block(pool: &mut Pool) -> bool {
-    pool.review((&HashSet::new(), true), &HashSet::new(), LATER, (3_000, USUAL_TIME)).censors
-}
-
 #[test]
 fn ten_times_the_backlog_takes_no_more_steps_to_pass_on_to_propose_or_to_review() {
     let log = Log::serving(1, 1);
     let steps = |each| {
         let mut pool = backlog(&log, each);
-        assert_eq!(pool.take_gossip(0, LATER.now, USUAL_TIME).len(), 1);
+        assert!(pool.take_gossip(0, LATER.now, USUAL_TIME).is_empty());
         let for_gossip = pool.queue.looks.take();
         assert!(choose(&mut pool, &log, &[], 3_000).len() > 700);
         let for_block = pool.queue.looks.take();
-        assert!(!censors_with_an_empty_block(&mut pool));
+        let mut pool = under_a_chair(pool);
+        assert!(oversee(&mut pool, 3_000).len() > 100);
         [for_gossip, for_block, pool.queue.looks.take()]
     };
     assert_eq!(steps(200), steps(2_000));
 }
 
 #[test]
-fn an_update_for_one_site_is_passed_on_in_order_from_behind_a_crowd_and_its_censor_is_found() {
+fn an_update_for_one_site_is_passed_on_in_order_from_behind_a_crowd() {
     let log = Log::serving(1, 1);
     let (mut pool, updates) = (backlog(&log, 200), [0, 1, 2, 3].map(|id| ordinary(&log, 99, id)));
     wait_from(&mut pool, 99, &updates[0], START);
     for (update, is_sent_to_all) in updates[1..].iter().zip([true, false, true]) {
         hand_in(&mut pool, 99, update, waiter(is_sent_to_all));
     }
-    assert!(!censors_with_an_empty_block(&mut pool));
-    assert_eq!(pool.take_gossip(0, LATER.now, USUAL_TIME)[1..], updates[1..3]);
-    assert!(censors_with_an_empty_block(&mut pool));
+    assert_eq!(pool.take_gossip(0, LATER.now, USUAL_TIME), updates[1..3]);
 }
 
 #[test]
-fn in_an_overload_only_samples_are_passed_on_however_short_the_queue_and_they_show_a_censor() {
+fn in_an_overload_nothing_is_gossiped_that_was_sent_to_all_however_short_the_queue() {
     let log = Log::serving(1, 1);
     let passed_on = |overload_us| {
         let mut pool = backlog(&log, 10);
         pool.queue.set_overload(overload_us);
-        let gossip = pool.take_gossip(0, LATER.now, USUAL_TIME);
-        assert!(censors_with_an_empty_block(&mut pool));
-        gossip.len()
+        pool.take_gossip(0, LATER.now, USUAL_TIME).len()
     };
-    assert_eq!([None, Some(1_000_000)].map(passed_on), [200, 1]);
+    assert_eq!([None, Some(1_000_000)].map(passed_on), [200, 0]);
 }
 
 #[test]
-fn a_tick_touches_only_new_updates_and_those_whose_senders_give_up() {
+fn a_tick_touches_only_the_updates_whose_senders_give_up() {
     let log = Log::serving(1, 1);
     let (mut pool, update) = (backlog(&log, 10), ordinary(&log, 99, 0));
     pool.tick(1, START);
-    // A tick that looked at these again would note them as seen, and send their senders away.
+    // A tick that looked at these again would send their senders away.
     for pending in pool.pending.values_mut() {
-        assert_eq!(pending.seen_ms.take(), Some(1));
         pending.waiters.push(Waiter { give_up_ms: 0, ..waiter(true) });
     }
     for give_up_ms in [10, 20, 20, 30] {
         hand_in(&mut pool, 99, &update, Waiter { give_up_ms, ..waiter(true) });
     }
     assert_eq!([9, 10, 19, 20].map(|ms| pool.tick(ms, START).len()), [0, 1, 0, 2]);
-    assert_eq!(Vec::from_iter(pool.pending.values().filter_map(|it| it.seen_ms)), [9]);
     (0..=pool.arrivals).for_each(|arrival| drop(pool.remove(arrival)));
     assert!(pool.deadlines.is_empty());
 }

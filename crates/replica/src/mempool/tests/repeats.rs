@@ -118,10 +118,9 @@ fn a_repeat_gets_its_outcome_late_and_unchanged_whoever_asks() {
         mempool.settle(Arc::new(log.state().clone()));
 
         let enclosed = acknowledgment::enclose(&second, 0).into();
-        let mut replies =
-            [forged(&second), other, second, enclosed].map(|it| mempool.submit(it, 0));
+        let mut replies = [forged(&second), other, second, enclosed].map(|it| submit(&mempool, it));
         mempool.check_waiting();
-        let told = replies.each_mut().map(|it| Some(it.try_recv().ok()?.verdict.rcode.to_int()));
+        let told = replies.each_mut().map(|it| Some(it.try_recv()?.verdict.rcode.to_int()));
         assert_eq!(told, [Some(9), Some(0), None, None]);
         let due = |ms| mempool.pool.with(|pool| pool.tick(0, at(ms)));
         assert!(due(6_049).is_empty() && mempool.pool.with(|pool| pool.has_work()));

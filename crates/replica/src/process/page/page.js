@@ -65,6 +65,7 @@ function clean(said) {
     denialsLackSoa: said.denials_lack_soa === true,
     frozen: said.frozen === true,
     isBraked: said.braked_keys > 0,
+    hasMassChange: said.mass_changing_keys > 0,
     recovery: text(said.recovery),
     cannotVote: text(said.cannot_vote),
     problems: (Array.isArray(said.problems) ? said.problems : []).slice(0, 4)
@@ -76,7 +77,9 @@ function clean(said) {
     bound: number(said.bound_ms),
     measuredBound: number(said.measured_bound_ms),
     silent: sites(said.silent),
-    notLeading: sites(said.not_leading),
+    chair: number(said.chair),
+    deputy: number(said.deputy),
+    benched: sites(said.not_leading),
     liars: ids.filter((id) => number(said.lies?.[id]) > 0),
     queries: number(said.traffic?.queries),
     updates: number(said.traffic?.updates),
@@ -115,10 +118,12 @@ function judge(id, reports) {
   if (state === "serving" && own.cannotVote) state = "not-voting";
   if (state === "serving" && unheardBy.length > faults) state = "unheard";
   if (caughtBy.length > faults) state = "lying";
-  return { id, own, state, caughtBy, unheardBy, leads: who("notLeading").length <= faults };
+  const holds = (seat) => reports.filter((report) => report?.[seat] === id).length > faults;
+  const seat = holds("chair") ? "Chair" : holds("deputy") ? "Deputy" : undefined;
+  return { id, own, state, caughtBy, unheardBy, seat, isBenched: who("benched").length > faults };
 }
 
-function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
+function card({ id, own, state, caughtBy, unheardBy, seat, isBenched }, queries) {
   const isOnItsWay = STATES.slice(0, 4).includes(state);
   const tone = state === "serving" ? "ok" : isOnItsWay ? "warning" : "critical";
   const percent = own?.progress == null ? "" : ` ${Math.round(100 * own.progress)}%`;
@@ -138,7 +143,7 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
   const notes = [
     caughtBy.length && `Caught lying by ${few(caughtBy)}`,
     unheardBy.length && `Not heard by ${few(unheardBy)}`,
-    !leads && "May not lead",
+    isBenched && "Benched, since it has failed as the chair",
     own?.isSerialInDoubt && "Serial in doubt: queries for the SOA are refused",
     own?.denialsLackSoa && "Denials lack their SOA",
     Math.abs(own?.skew) > 5 && `Clock is ${span(Math.abs(own.skew))} ${own.skew > 0 ? "ahead" : "behind"}`,
@@ -147,7 +152,7 @@ function card({ id, own, state, caughtBy, unheardBy, leads }, queries) {
   ];
   return element("article", tone,
     element("h2", "", `Site ${id}`, element("span", "", state + percent)),
-    element("small", "", cluster.http[id - 1]),
+    element("small", "", cluster.http[id - 1] + (seat ? ` · ${seat}` : "")),
     element("dl", "", ...Object.entries(facts).flatMap(([name, value]) =>
       [element("dt", "", name), element("dd", "", value)])),
     ...notes.filter(Boolean).map((note) => element("p", tone === "ok" ? "warning" : tone, note)),
@@ -190,15 +195,17 @@ function showZone(sites, reports, hasSlowLinks) {
   const spare = faults - (ids.length - sound);
   const frozen = reports.filter((report) => report?.frozen).length > faults;
   const isBraked = reports.filter((report) => report?.isBraked).length > faults;
+  const hasMassChange = reports.filter((report) => report?.hasMassChange).length > faults;
   const hasProblems = reports.some((report) => report?.problems.length);
   const [left, renewal] = [believed("expiry") - Date.now() / 1000, believed("renewal")];
   const aheadS = believed("logAhead") / 1000;
   const ahead = aheadS > 30 ? ` · log is ${span(aheadS)} ahead of the date` : "";
   const margin = spare < 0 ? "too many faults" : `can take ${spare || "no"} more fault${spare === 1 ? "" : "s"}`;
   $("#verdict").textContent = `${sound} of ${ids.length} sites sound · ${margin}${outage(sites)}`
-    + `${frozen ? " · updates frozen" : ""}${isBraked ? " · deletion brake on" : ""}${ahead}`;
+    + `${frozen ? " · updates frozen" : ""}${isBraked ? " · deletion brake on" : ""}`
+    + `${hasMassChange ? " · mass change" : ""}${ahead}`;
   $("#verdict").className = spare < 0 || left < 0 || ahead ? "critical"
-    : spare < faults || frozen || isBraked || hasSlowLinks || hasProblems || renewal != null ? "warning" : "ok";
+    : spare < faults || frozen || isBraked || hasMassChange || hasSlowLinks || hasProblems || renewal != null ? "warning" : "ok";
   // Serials wrap around, so they are ranked by height.
   const versions = reports.filter((report) => report?.serial != null && report.height != null);
   versions.sort((a, b) => b.height - a.height || b.serial - a.serial);

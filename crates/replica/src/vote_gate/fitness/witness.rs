@@ -129,6 +129,11 @@ impl Witnessed {
         self.votes.get().last
     }
 
+    /// The uptime since which a vote has waited without any answer, if one does.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.votes.with(|votes| votes.is_waiting().then_some(votes.waiting_since))
+    }
+
     /// Whether the witness had a vote at the start that the vote journal lacked.
     pub fn shows_lost_votes(&self) -> bool {
         *self.shows_lost_votes.lock()

@@ -170,6 +170,8 @@ fn damage_to(file: &str) -> anyhow::Error {
 
 /// What a journal tells and asks the rest of its replica. `()` has no witness.
 pub trait Keeper: Send + Sync {
+    fn note_flush_begins(&self) {}
+
     /// A flush has taken this `time`, and the journal now ends in `last_view`.
     fn note_flush(&self, _last_view: u64, _time: Duration) {}
 
@@ -290,6 +292,7 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             let last_view = views.next_back().unwrap_or(oldest_view);
             (encode(&Record { oldest_view, sections }), last_view, it.begun)
         });
+        self.keeper.note_flush_begins();
         match is_spent {
             true => files.begin(&record).await?,
             false => files.append(&record).await?,

@@ -51,6 +51,8 @@ pub struct Summary {
     pub serial: Option<u32>,
     pub key_period: Option<u64>,
     pub level: Option<Level>,
+    pub chair: Option<Site>,
+    pub deputy: Option<Site>,
     #[serde(flatten)]
     pub keys: KeysReport,
     #[serde(skip)]
@@ -59,6 +61,7 @@ pub struct Summary {
     pub renewal_percent: Option<u8>,
     pub frozen: bool,
     pub braked_keys: u32,
+    pub mass_changing_keys: u32,
     /// No update can be saved just now, for want of a quorum or because the log stands still.
     pub updates_wait: bool,
     /// So many sites have withdrawn that none will ever be.
@@ -112,6 +115,7 @@ pub struct Row {
     pub caught_lying_by: Vec<Site>,
     pub suspected_by: Vec<Site>,
     pub unheard_by: Vec<Site>,
+    /// False while it is benched.
     pub leads: bool,
     pub is_faulty: bool,
 }
@@ -191,13 +195,16 @@ impl Summary {
         let is_many = |holds: fn(&Row) -> bool| {
             replicas.iter().filter(|row| holds(row)).count() >= witnesses.threshold
         };
+        let (chair, deputy) = witnesses.latest(|it| it.chair.zip(it.deputy)).unzip();
         let mut summary = Self {
+            chair,
+            deputy,
             origin: cluster.origin.fmt_with_dot().to_string(),
             health: Health::Ok,
             serial: witnesses.serial(),
             key_period: witnesses.reached(|report| Some(report.key_period)),
             level: witnesses.reached(|report| Some(report.level)),
-            keys: witnesses.keys().filter(|_| can_verify).unwrap_or_default(),
+            keys: witnesses.latest(|it| it.keys.clone()).filter(|_| can_verify).unwrap_or_default(),
             releases: Releases::new(&witnesses.reports),
             earliest_expiry_s: witnesses.reached_or_lowest(|report| report.earliest_expiry_s),
             renewal_percent: witnesses
@@ -205,6 +212,7 @@ impl Summary {
                 .map(|percent| percent.min(99)),
             rollback,
             frozen: witnesses.reached(|report| Some(report.frozen)) == Some(true),
+            mass_changing_keys: witnesses.reached(|it| Some(it.mass_changing_keys)).unwrap_or(0),
             braked_keys: witnesses.reached(|report| Some(report.braked_keys)).unwrap_or(0),
             updates_wait: is_many(|row| row.is_out_of_quorum() || row.is_out_of_memory)
                 || witnesses.stands_still(),
@@ -283,6 +291,7 @@ impl Summary {
             self.distances.as_ref().and_then(Distances::finding),
             self.frozen.then(|| (Health::Warning, frozen.into())),
             super::brake::finding(self.braked_keys),
+            super::brake::mass_change(self.mass_changing_keys),
             self.distances.as_ref().and_then(Distances::advice_on_period),
         ];
         let of_sites = self.replicas.iter().flat_map(|row| {

@@ -1,7 +1,7 @@
 //! What enough sites report alike.
 
 use crate::status::dates::Dates;
-use septet_ledger::{ProblemKind, Site, Status, keys::KeysReport};
+use septet_ledger::{ProblemKind, Site, Status};
 
 /// The sites that answered, each under the number that the cluster file gives it.
 pub struct Witnesses<'a> {
@@ -29,13 +29,12 @@ impl Witnesses<'_> {
     }
 
     /// The latest that f + 1 sites report alike.
-    pub fn keys(&self) -> Option<KeysReport> {
-        let all = self.reports.iter().filter_map(|(_, report)| report.keys.as_ref());
-        let height_of = |keys: &KeysReport| {
-            self.reached(|it| (it.keys.as_ref() == Some(keys)).then_some(it.height))
-        };
-        let backed = all.filter_map(|keys| Some((height_of(keys)?, keys)));
-        Some(backed.max_by_key(|(height, _)| *height)?.1.clone())
+    pub fn latest<T: PartialEq>(&self, value: impl Fn(&Status) -> Option<T>) -> Option<T> {
+        let all = self.reports.iter().filter_map(|(_, report)| value(report));
+        let height_of =
+            |said: &T| self.reached(|it| (value(it).as_ref() == Some(said)).then_some(it.height));
+        let backed = all.filter_map(|said| Some((height_of(&said)?, said)));
+        Some(backed.max_by_key(|(height, _)| *height)?.1)
     }
 
     pub fn stands_still(&self) -> bool {

@@ -144,17 +144,22 @@ fn read<Seal: BorshDeserialize>(
     })
 }
 
-/// The length of the image, which follows from the layout of every leaf, and the accounts.
+/// The length of the unpacked image, which follows from the layout of every leaf, and the accounts.
 fn read_zone<Seal: BorshDeserialize>(body: &mut &[u8], is_salted: bool) -> String {
     let (_, magic, format): ((Seal, Hash), [u8; 8], u32) = next(body);
     // An old client stops at any format but 1.
     assert_eq!(format, 1 + u32::from(is_salted));
     let _salt = is_salted.then(|| next::<Hash>(body));
     let (chunks, _checksum): (Vec<([u8; 21], Hash, u64)>, Hash) = next(body);
-    let image = take(body, chunks.iter().map(|chunk| chunk.2 as usize).sum());
+    let lengths = chunks.iter().map(|chunk| chunk.2 as usize).filter(|length| *length > 0);
+    for length in lengths.clone() {
+        // In format 2 a chunk is packed, and follows the length that it then has.
+        let length = if is_salted { next::<u32>(body) as usize } else { length };
+        take(body, length);
+    }
     let accounts = next::<Vec<Proven>>(body).into_iter();
     let accounts = accounts.map(|(key, value, _)| (key, from_slice::<Account>(&value).unwrap()));
-    format!("{:?}", (magic, image.len(), BTreeMap::from_iter(accounts)))
+    format!("{:?}", (magic, lengths.sum::<usize>(), BTreeMap::from_iter(accounts)))
 }
 
 /// An old client skips new fields, but not in `settings`, and knows no other `state`.
@@ -184,15 +189,20 @@ fn sign_again(machine: &Machine, request: &mut [u8]) {
 
 #[test]
 fn clients_of_9c93cd50_can_read_what_new_sites_reply() {
-    replay_all::<FirstSeal>(unpack("stopped"));
+    replay_all::<FirstSeal>(unpack("stopped"), false);
 }
 
 #[test]
 fn so_can_those_of_0_2_0() {
-    replay_all::<LaterSeal>(unpack_of("304cc859", "stopped", "stopped exchanges"));
+    replay_all::<LaterSeal>(unpack_of("304cc859", "stopped", "stopped exchanges"), false);
 }
 
-fn replay_all<Seal: BorshDeserialize>(machine: Machine) {
+#[test]
+fn and_those_of_0_3_0() {
+    replay_all::<LaterSeal>(unpack_of("0.3.0", "stopped", "stopped exchanges"), true);
+}
+
+fn replay_all<Seal: BorshDeserialize>(machine: Machine, was_salted: bool) {
     let _ports = take_ports();
     let _up = resume(&machine);
     let cluster = Cluster::load(machine.path("c/cluster.json")).unwrap();
@@ -213,7 +223,8 @@ fn replay_all<Seal: BorshDeserialize>(machine: Machine) {
             stream.write_all(&request).unwrap();
             read::<Seal>(exchange, true, &mut BufReader::new(stream))
         });
-        let old = read::<Seal>(exchange, false, &mut &recorded(&machine, exchange, "reply")[..]);
+        let old =
+            read::<Seal>(exchange, was_salted, &mut &recorded(&machine, exchange, "reply")[..]);
         assert_eq!(Some(reply), old, "{exchange}");
     };
     OVER_HTTP.into_iter().chain(OVER_DNS).for_each(replay);

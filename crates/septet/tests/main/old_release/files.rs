@@ -1,7 +1,7 @@
 //! Files that are kept apart from the sites.
 
-use super::{content, unpack};
-use crate::harness::Ports;
+use super::{content, unpack, unpack_of};
+use crate::harness::{Machine, Ports};
 use septet_ledger::{Cluster, Roster, operators::Mandate};
 use septet_warden::files;
 
@@ -16,10 +16,14 @@ fn receipts_still_prove_their_outcomes() {
 
 #[test]
 fn proposals_keep_their_approvals() {
-    let machine = unpack("stopped");
+    assert_approved(&unpack("stopped"), "proposals/*");
+    assert_approved(&unpack_of("0.3.0", "stopped", "stopped unsubmitted"), "unsubmitted/*");
+}
+
+fn assert_approved(machine: &Machine, proposals: &str) {
     let genesis = files::read_genesis(&machine.path("c/genesis.json")).unwrap();
     let (roster, cluster) = (Roster::at_genesis(&genesis), Cluster::new(genesis).unwrap());
-    for file in machine.shell("ls proposals/*").lines() {
+    for file in machine.shell(&format!("ls {proposals}")).lines() {
         let mandate: Mandate = files::read_json(&machine.path(file)).unwrap();
         assert_eq!(mandate.check_approvals(&cluster, &roster), Ok(()), "{file}");
     }

@@ -7,6 +7,7 @@ mod files;
 mod first_release;
 mod folders;
 mod second_release;
+mod third_release;
 
 use crate::harness::{Machine, Running, repository, wait_for};
 use septet_ledger::Level;
@@ -53,6 +54,7 @@ fn resume(machine: &Machine) -> Running {
     let up = machine.up("--dir c --refresh off --confirm-date");
     wait_for("the live level, and no other warning than that of a rollover", || {
         let status = status(machine, "");
+        eprintln!("advice: {}", status["advice"]);
         let is_settled = status["advice"]
             .as_array()?
             .iter()

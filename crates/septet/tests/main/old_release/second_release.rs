@@ -9,10 +9,14 @@ use nix::sys::signal::Signal;
 use std::collections::BTreeSet;
 
 fn unpack(name: &str) -> Machine {
-    unpack_of("304cc859", name, &format!("--wildcards '{name}' '{name}.*' exports receipts"))
+    unpack_cluster("304cc859", name)
 }
 
-fn kept(machine: &Machine) -> BTreeSet<String> {
+pub(super) fn unpack_cluster(release: &str, name: &str) -> Machine {
+    unpack_of(release, name, &format!("--wildcards '{name}' '{name}.*' exports receipts"))
+}
+
+pub(super) fn kept(machine: &Machine) -> BTreeSet<String> {
     without_keys(&machine.shell("cat exports/stopped.zone exports/stopped.owners"))
 }
 
@@ -36,7 +40,7 @@ fn assert_is_beyond_its_seals(machine: &Machine, fixture: &str) {
 
 /// The sites raise the level, have `expected` and every acknowledged name, take updates, start again and
 /// recover. Gives the last export.
-fn upgrade(
+pub(super) fn upgrade(
     machine: &Machine,
     fixture: &str,
     incarnations: &[u64],
@@ -112,7 +116,10 @@ fn a_zone_in_segments_opens_whole() {
 
 #[test]
 fn a_rescue_that_was_begun_goes_on() {
-    let machine = unpack("withdrawn");
+    settle(&unpack("withdrawn"));
+}
+
+pub(super) fn settle(machine: &Machine) {
     let settled =
         machine.succeed("rescue settle --dir c/site-2 --honest 1,2 c/testimony-1 c/testimony-2");
     assert!(settled.contains(machine.read("c/settled.txt").lines().last().unwrap()), "{settled}");
@@ -120,10 +127,14 @@ fn a_rescue_that_was_begun_goes_on() {
 
 #[test]
 fn its_export_is_restored_whole_and_its_receipts_hold() {
-    let (machine, ports) = (unpack("stopped"), Ports::claim());
+    restore_and_verify(&unpack("stopped"));
+}
+
+pub(super) fn restore_and_verify(machine: &Machine) {
+    let ports = Ports::claim();
     let files = "--zone exports/stopped.zone --owners exports/stopped.owners";
     let _up = machine.up(&format!("--dir new --sites 4 {files} --port {}", ports.base));
-    assert_eq!(exported(&machine, "new"), kept(&machine));
+    assert_eq!(exported(machine, "new"), kept(machine));
     let proven = machine.shell("ls receipts/*");
     let verify =
         |receipt| machine.succeed(&format!("receipt verify --cluster c/cluster.json {receipt}"));

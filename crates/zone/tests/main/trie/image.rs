@@ -60,3 +60,41 @@ fn damage_is_noticed_beyond_what_is_read_ahead_at_once() {
     *image.last_mut().unwrap() ^= 1;
     assert!(Trie::read_from(image.as_slice()).is_err());
 }
+
+/// Its keys begin alike, so that its chunks have the prefixes of a large zone's.
+fn part_of_a_large_zone() -> (Trie, Vec<u8>) {
+    let key = |number: u16| {
+        std::array::from_fn(|at| if at / 2 == 1 { number.to_be_bytes()[at % 2] } else { 0 })
+    };
+    let trie = Trie::from_sorted((0..4_000).map(|number| (key(number), [number as u8; 500])));
+    let (trie, mut image) = (trie.with_salt(Some(septet_zone::testing::SALT)), Vec::new());
+    trie.write_to(&mut image).unwrap();
+    (trie, image)
+}
+
+#[test]
+fn a_large_zone_stays_packed_where_the_reader_keeps_it_and_is_checked_there() {
+    use septet_zone::trie::{Download, DownloadError};
+    let (trie, mut image) = part_of_a_large_zone();
+    let read = Trie::read_from(&image[..]).unwrap();
+    assert!(read.root() == trie.root() && read.loose_bytes(Prefix::ALL) == 0);
+
+    let (sender, kept) = std::sync::mpsc::channel();
+    let keep = move |bytes: Vec<u8>| {
+        let bytes = Bytes::from(bytes);
+        sender.send(bytes.clone()).map(|()| bytes).map_err(std::io::Error::other)
+    };
+    let mut download = Download::default().keeping(Box::new(keep));
+    *image.last_mut().unwrap() ^= 1;
+    assert!(matches!(download.read_from(&image[..], |_| true), Err(DownloadError::Mismatch)));
+    let mut rest = Vec::new();
+    trie.write_rest_to(&download.summary(1 << 20).unwrap(), &mut rest).unwrap();
+    let whole = download.read_from(&rest[..], |_| true).unwrap();
+    let files = Vec::from_iter(kept.try_iter().map(|it| (it.as_ptr_range(), it)));
+    let is_kept = |value: &[u8]| files.iter().any(|(place, _)| place.contains(&value.as_ptr()));
+    assert!(whole.root() == trie.root() && whole.iter().all(|(_, value)| is_kept(value)));
+    assert!(files.len() > 2, "it has read far ahead of what it had checked");
+
+    drop(kept);
+    assert!(matches!(download.read_from(&image[..], |_| true), Err(DownloadError::Keep(_))));
+}

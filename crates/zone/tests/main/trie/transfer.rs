@@ -1,6 +1,6 @@
 //! Outlines, chunks and grafts, from honest sources and from liars.
 
-use septet_zone::trie::{ChunkError, EMPTY_HASH, Outline, Subtree};
+use septet_zone::trie::{ChunkError, EMPTY_HASH, Excerpt, Outline, Subtree};
 
 use super::*;
 
@@ -156,4 +156,22 @@ fn a_false_chunk_is_refused_or_has_another_hash() {
             assert_ne!(decode(&lie), Ok(hash));
         }
     }
+}
+
+/// Each 33 keys that differ only in their last byte would take some thirty branches.
+#[test]
+fn a_false_excerpt_is_refused_before_it_takes_much_memory() {
+    let peak_bytes = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+    };
+    let mut chunk = Vec::new();
+    for (group, last) in (0..4_000_u32).flat_map(|group| (0..33).map(move |last| (group, last))) {
+        chunk.extend([&group.to_be_bytes()[..], &[0; 15], &[last], &[0; 4]].concat());
+    }
+    let excerpt: Excerpt = recode(&(Vec::<Hash>::new(), &chunk));
+    let before = peak_bytes();
+    assert!(excerpt.verify(&[7; 32], Prefix::ALL).is_none());
+    assert!(peak_bytes() - before < 10 * chunk.len(), "{} bytes", peak_bytes() - before);
 }

@@ -62,6 +62,14 @@ fn a_rescue_never_takes_a_lost_history_for_being_higher() {
 fn a_rescue_keeps_the_new_history_after_votes_of_the_lost_one_have_stopped_the_log() {
     let (mut cluster, _) = restore_after(&[1, 2, 3, 4], |cluster| {
         (0..200).for_each(|number| add(cluster, &format!("lost{number}.quill.")));
+        // A new term skips more views than any history has blocks, and the new history may see a few.
+        for term in 0..6 {
+            let chair = status(cluster, 1).chair.unwrap();
+            cluster.stop(chair);
+            add(cluster, &format!("term{term}.quill."));
+            cluster.start(chair);
+            cluster.sites().for_each(|site| wait_until_serving(cluster, site));
+        }
         cluster.sites().for_each(|site| cluster.stop(site));
     });
     (1..=3).for_each(|site| cluster.start(site));

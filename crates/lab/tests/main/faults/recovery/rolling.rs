@@ -230,27 +230,18 @@ fn a_reply_that_is_delayed_for_nsupdate_is_not_cut_short_by_a_handover() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
-/// The links are slower than the setting, so an update takes longer than the old replica stays.
+/// Bug 272. The links are slower than the setting, so an update takes longer than the old replica stays.
 /// The first seconds, without a handover, are the control.
 #[test]
-#[should_panic(expected = "a saved update gets SERVFAIL")]
-fn known_bug_272_a_slow_update_over_tcp_has_its_outcome_at_a_handover() {
+fn a_slow_update_over_tcp_has_its_outcome_at_a_handover() {
     let slow = ["--delay-ms", "150", "--site-delay", "25ms"];
     let cluster = small_cluster().sites(4).lab().args(slow).start();
     let nsupdate = Nsupdate::once_it_works(&cluster);
     let failures = nsupdate.failures([true; 6], || thread::sleep(Duration::from_secs(3)));
     assert!(failures.is_empty(), "the control: {failures:?}");
     // All six may happen to be near their outcomes at one handover.
-    for _ in 0..8 {
-        let failures = nsupdate.failures([true; 6], || cluster.recover(1));
-        if let Some((name, run)) = failures.first() {
-            assert!(run.text.contains("update failed: SERVFAIL"), "{run:?}");
-            let is_shown =
-                || cluster.ask(2, name, Rtype::NS).is_ok_and(|it| it.rcode == Rcode::NOERROR);
-            wait_until("the update has taken effect", is_shown);
-            panic!("a saved update gets SERVFAIL");
-        }
-    }
+    let failures = nsupdate.failures([true; 6], || (0..8).for_each(|_| cluster.recover(1)));
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 /// A paused replica does nothing that its warden asks, and tells it nothing.

@@ -130,6 +130,64 @@ fn a_last_site_writes_a_deleted_segment_anew() {
     });
 }
 
+/// The zone is large enough for rounds of segments during its first signing.
+#[test]
+fn a_founding_ends_in_signed_segments_also_at_a_site_that_starts_late() {
+    let builder = Cluster::builder().zone(&Zone::new(460_000)).sites(4).unready();
+    let cluster = builder.args(["--refresh", "off"]).start();
+    cluster.pause(4);
+    wait_until_serving(&cluster, 1);
+    if !can_protect_segments(&cluster) {
+        return assert!(mapped(&cluster).is_empty());
+    }
+    let images = || files(&cluster.site_dir(4).join("data/1/images")).into_iter().map(|it| it.1);
+    let (imported, mut largest) = (images().max(), None);
+    cluster.kill(4);
+    wait_until("site 4 has stored what it has fetched", || {
+        let has_segments = !files(&cluster.site_dir(4).join("data/segments/1")).is_empty();
+        largest = largest.max(images().max());
+        assert!(!has_segments || images().max() < imported, "it keeps the imported zone");
+        cluster.log(4).contains("loaded")
+    });
+    assert!(cluster.log(4).contains("complete=true"), "{}", cluster.log(4));
+    assert_eq!(largest, imported, "an image has held the zone");
+    wait_until_serving(&cluster, 4);
+    wait_until("the zone is in signed segments", || {
+        let bytes: u64 = segments(&cluster, 1).iter().map(|file| file.1).sum();
+        let signed = files(&cluster.site_dir(4).join("data/segments/1"));
+        let signed: u64 = signed.iter().map(|file| file.1).sum();
+        is_segmented(&cluster, 1) && bytes.abs_diff(signed) < signed / 30
+    });
+}
+
+/// The zone is large enough for segments from its first version on.
+#[test]
+fn a_site_that_falls_behind_in_the_first_signing_fetches_into_segments() {
+    let builder = Cluster::builder().zone(&Zone::new(720_000)).sites(4).unready();
+    let cluster = builder.args(["--refresh", "off"]).start();
+    wait_until("site 1 has started", || cluster.replica(1).is_some());
+    if !can_protect_segments(&cluster) {
+        return assert!(mapped(&cluster).is_empty());
+    }
+    let images = || files(&cluster.site_dir(1).join("data/1/images")).into_iter().map(|it| it.1);
+    let (imported, mut largest) = (images().max(), None);
+    wait_until("an image lists the first segments", || images().all(|it| Some(it) != imported));
+    cluster.pause(1);
+    wait_until_serving(&cluster, 2);
+    cluster.kill(1);
+    let stored = images().max();
+    wait_until("it has stored what it has fetched", || {
+        largest = largest.max(images().max());
+        let bytes: u64 = segments(&cluster, 1).iter().map(|file| file.1).sum();
+        let others = files(&cluster.site_dir(2).join("data/segments/1"));
+        let signed: u64 = others.iter().map(|file| file.1).sum();
+        let has_fetched = cluster.log(1).contains("complete=true");
+        has_fetched && is_segmented(&cluster, 1) && bytes.abs_diff(signed) < signed / 30
+    });
+    assert!(largest <= stored.max(imported), "an image has held the signed leaves");
+    wait_until_serving(&cluster, 1);
+}
+
 /// The data of site 1 on a file system whose free room a test can set.
 struct TightDisk(PathBuf);
 
@@ -147,6 +205,13 @@ impl TightDisk {
         disk.run(script).then_some(())?;
         cluster.start(1);
         wait_until_serving(&cluster, 1);
+        // The warden takes its reserve within a second or two, and would take the room that a test leaves.
+        wait_until("the free room is steady", || {
+            disk.run(
+                r#"free() { stat -f -c '%a * %S' "$0"; }; before=$(($(free))); sleep 2
+                [ $((before - $(free))) -lt 1000000 ]"#,
+            )
+        });
         Some((cluster, disk))
     }
 
@@ -172,6 +237,22 @@ fn on_a_tight_disk_the_segments_are_written_once_the_predecessor_is_gone() {
     let Some((cluster, _disk)) = TightDisk::under_cluster() else { return };
     assert!(cluster.site_command("recover", 1).arg("--cold").status().unwrap().success());
     wait_until("the zone is in segments again", || is_segmented(&cluster, 2));
+}
+
+#[test]
+fn a_cold_recovery_needs_no_room_for_a_second_copy_and_the_old_replica_serves_meanwhile() {
+    let Some((cluster, disk)) = TightDisk::under_cluster() else { return };
+    let (load, before) = (Load::start(&cluster, Weight::Light), mapped(&cluster));
+    let zone_bytes: u64 = segments(&cluster, 1).iter().map(|file| file.1).sum();
+    let logged = cluster.log(1).len();
+    disk.leave_free(zone_bytes * 9 / 10);
+    assert!(cluster.site_command("recover", 1).arg("--cold").status().unwrap().success());
+    let log = cluster.log(1).split_off(logged);
+    assert!(!log.contains("suspend") && !log.contains("takes the old segments"), "{log}");
+    assert!(is_segmented(&cluster, 2) && mapped(&cluster).is_disjoint(&before));
+    let transferred = status(&cluster, 1).transferred_bytes;
+    assert!((zone_bytes..zone_bytes * 3 / 2).contains(&transferred), "{transferred}");
+    load.audit(&cluster);
 }
 
 /// Site 4 is down, so the warden suspends nothing.

@@ -18,7 +18,7 @@ fn transfers(cluster: &Cluster) -> Vec<u64> {
 
 #[test]
 fn warm_takes_nothing_and_cold_takes_all_within_its_limit_and_resumes() {
-    let builder = Cluster::builder().zone(&Zone::new(40_000)).sites(4);
+    let builder = Cluster::builder().zone(&Zone::new(68_000)).sites(4);
     let cluster = builder.args(["--refresh", "off"]).start();
     cluster.save("r1", "update add new.quill. 3600 NS ns.example.");
     cluster.recover(1);
@@ -54,7 +54,7 @@ fn warm_takes_nothing_and_cold_takes_all_within_its_limit_and_resumes() {
 /// It takes 100 s, mostly idle. At this period a small zone's recovery is overdue after 60 s.
 #[test]
 fn a_slow_transfer_of_a_large_zone_restarts_no_replica_and_fetches_nothing_twice() {
-    let builder = Cluster::builder().zone(&Zone::new(250_000)).sites(4);
+    let builder = Cluster::builder().zone(&Zone::new(430_000)).sites(4);
     let mut cluster = builder.args(["--refresh", "off"]).start();
     cluster.terminate();
     configure(&cluster, 1, "transfer_mb_per_s = 1");
@@ -104,7 +104,8 @@ fn known_bug_774_an_axfr_outlasts_a_recovery() {
 
 #[test]
 fn sources_that_stall_are_named_and_passed_over() {
-    let builder = Cluster::builder().zone(&Zone::new(30_000));
+    // The transfer must outlast the 5 s that a source has for a part.
+    let builder = Cluster::builder().zone(&Zone::new(51_000));
     let cluster = builder.args(["--refresh", "off"]).start();
     configure(&cluster, 1, "transfer_mb_per_s = 1");
     cluster.pause(7);

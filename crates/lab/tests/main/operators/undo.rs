@@ -1,0 +1,120 @@
+//! `show` in docs/operators.md, and `undo` in docs/runbooks/undo.md.
+
+use super::{actions::order, *};
+use serde_json::{Value, json};
+
+const GUIDE: &str = include_str!("../../../../../docs/operators.md");
+const RUNBOOK: &str = include_str!("../../../../../docs/runbooks/undo.md");
+const DS: &str = "60 DS 1 13 1 0000000000000000000000000000000000000000";
+
+#[test]
+fn undo_takes_back_one_registrars_changes_and_show_proves_the_result() {
+    let names = String::from_iter((0..9).map(|it| format!("n{it}.quill. 60 NS old.\n")));
+    let apex = "quill. 60 SOA a. b. 1 60 60 60 60\nquill. 60 NS a.\nns.n0.quill. 60 A 192.0.2.1\n";
+    let zone = format!("{apex}{names}; septet: end of 12 lines\n");
+    let builder = Cluster::builder().sites(4).zone_text("quill.", &zone).registrars(3);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r3").display());
+    let shell = shell.with("REGISTRAR", "r2").with("TIME", "1h");
+    order(&shell, "set-role r2 backend");
+    order(&shell, "set-role r3 backend");
+    let show = |name: &str| {
+        let command = step(GUIDE, "show") + " --json";
+        let it: Value =
+            serde_json::from_str(&shell.with("NAME", format!("{name}.quill.")).succeed(&command))
+                .unwrap();
+        json!([it["state"], it["owner"], it["holds"], it["locked"], it["records"]])
+    };
+    let before = ["n0", "n1", "n2", "n3", "stolen"].map(show);
+    assert_eq!(
+        before[0],
+        json!([
+            "delegated",
+            "r1",
+            [],
+            false,
+            ["n0.quill. 60 NS old.", "ns.n0.quill. 60 A 192.0.2.1"]
+        ])
+    );
+    assert_eq!(
+        (show("NS.n0"), &before[4]),
+        (before[0].clone(), &json!(["unregistered", null, [], false, []]))
+    );
+
+    let set = |name, server| {
+        format!("update delete {name}.quill. NS\nupdate add {name}.quill. 60 NS {server}.\n")
+    };
+    let spoiled =
+        ["n1", "n2", "n4", "n5", "n7", "stolen", "built"].map(|it| set(it, "evil")).concat();
+    let gone = ["n0", "ns.n0", "n6"].map(|it| format!("update delete {it}.quill.\n")).concat();
+    cluster.save("r2", &format!("{spoiled}{gone}transfer n2.quill. r2\nhold n3.quill."));
+    cluster.save("r2", &format!("{}update add n1.quill. {DS}", set("n1", "worse")));
+    assert_eq!(show("n3"), json!(["held", "r1", ["backend"], false, ["n3.quill. 60 NS old."]]));
+    let rightful = ["n5", "n6", "n8", "new"].map(|it| set(it, "right")).concat();
+    cluster.save("r1", &format!("{rightful}update add n4.quill. {DS}"));
+    cluster.save("r3", &format!("update add built.quill. {DS}"));
+    order(&shell, "lock n7");
+
+    let (code, printed) = shell.run(&nth_step(RUNBOOK, "undo", 0));
+    assert!(
+        printed.contains("6 names to restore, 3 changed by others since, 1 skipped"),
+        "{printed}"
+    );
+    assert_eq!(
+        (code, &show("n7")[3], &show("n0")[0]),
+        (Some(1), &json!(true), &json!("unregistered"))
+    );
+    order(&shell, "unlock n7");
+    for summary in ["7 of 7 updates saved", "0 names to restore, 3 changed by others since"] {
+        let (code, printed) = shell.run(&nth_step(RUNBOOK, "undo", 1));
+        assert!(code == Some(3) && printed.contains(summary), "{printed}");
+    }
+    assert_eq!(["n0", "n1", "n2", "n3", "stolen"].map(show), before);
+    for (name, server, records) in [
+        ("n4", "old", 2),
+        ("n5", "right", 1),
+        ("n6", "right", 1),
+        ("n7", "old", 1),
+        ("n8", "right", 1),
+        ("new", "right", 1),
+        ("built", "evil", 2),
+    ] {
+        let shown = show(name)[4].as_array().unwrap().clone();
+        assert_eq!(
+            (&shown[0], shown.len()),
+            (&json!(format!("{name}.quill. 60 NS {server}.")), records)
+        );
+    }
+}
+
+#[test]
+fn undo_moves_a_cut_back_that_the_registrar_has_moved_up_or_down() {
+    let zone = "quill. 60 SOA a. b. 1 60 60 60 60\nquill. 60 NS a.\na.up.quill. 60 NS old.\n\
+        a.taken.quill. 60 NS old.\ndown.quill. 60 NS old.\n; septet: end of 5 lines\n";
+    let builder = Cluster::builder().sites(4).zone_text("quill.", zone).registrars(3);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r3").display());
+    let shell = shell.with("REGISTRAR", "r1").with("TIME", "1h");
+    order(&shell, "set-role r3 backend");
+    let gone = ["a.up", "a.taken", "down"].map(|it| format!("update delete {it}.quill.\n"));
+    cluster.save("r1", &gone.concat());
+    cluster.save("r1", "update add up.quill. 60 NS evil.\nupdate add a.down.quill. 60 NS evil.");
+    cluster.save("r2", "update add taken.quill. 60 NS right.");
+
+    for count in [4, 0] {
+        let (code, printed) = shell.run(&nth_step(RUNBOOK, "undo", 1));
+        let expected = format!(
+            "left a.taken.quill.: it now lies in taken.quill.\n\
+             {count} names to restore, 1 changed by others since"
+        );
+        assert!(code == Some(3) && printed.contains(&expected), "{printed}");
+    }
+    for (name, record) in [
+        ("a.up", "a.up.quill. 60 NS old."),
+        ("a.down", "down.quill. 60 NS old."),
+        ("a.taken", "taken.quill. 60 NS right."),
+    ] {
+        let shown = shell.with("NAME", format!("{name}.quill.")).succeed(&step(GUIDE, "show"));
+        assert!(shown.lines().any(|it| it == record), "{shown}");
+    }
+}

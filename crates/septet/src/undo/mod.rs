@@ -1,0 +1,242 @@
+//! `septet undo`: takes back one registrar's changes since some time.
+//!
+//! The chain of changes gives each name's `trail`, and a proof gives the name as it is now. The difference
+//! is sent as `sync` sends it, so each update requires that nothing has touched its name since that chain.
+
+mod trail;
+
+use crate::{
+    log::parse_since,
+    process::{log_to_stderr, note, say},
+    progress::Progress,
+    show::NO_PROOF_OF_NAMES,
+    stamp::NO_PROOF,
+    sync::{
+        CHANGED_LATER,
+        change::Change,
+        plan::{Sender, in_rounds},
+        send::{self, Outcomes, fits},
+        watch::Watch,
+        zone::Domain,
+    },
+    text::date,
+    update::{REFUSED, SAVED, UNKNOWN},
+};
+use anyhow::{Context, Result, bail, ensure};
+use septet_client::{Cluster, NameReader, RegistrarKey, operators};
+use septet_ledger::{
+    chain::{Author, Dated},
+    history::{LastChanges, Registrars},
+    names_proof::{Found, MAX_NAMES},
+};
+use septet_zone::{Claim, Name, Owner};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+use trail::{Trail, is_of_lone_host};
+
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Whose changes, and who takes them back.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Exit status:
+  0  all those changes are taken back, or with --dry-run they can be
+  1  some are not, and each name has its line; or nothing was sent
+  2  the outcome of an update is unknown
+  3  all are taken back but those that others have changed since, which are listed
+
+It is always safe to run it again.")]
+pub struct Options {
+    /// The registrar whose keys have made the changes
+    #[arg(long, value_name = "REGISTRAR")]
+    by: String,
+    /// The first of them: a date such as 2027-01-31T12:00:00Z, or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    since: SystemTime,
+    /// The cluster's cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The K*.private file of a back end, or of a registrar for its own names
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Print each change, and send nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(Default)]
+struct Plan {
+    changes: Vec<Change>,
+    /// How many names keep something because others have changed them, and how many cannot be changed.
+    left: usize,
+    skipped: usize,
+}
+
+/// Runs the command, and returns its exit status.
+pub fn run(options: Options) -> Result<ExitCode> {
+    log_to_stderr();
+    let (cluster, key) = (Cluster::load(&options.cluster)?, RegistrarKey::load(&options.key)?);
+    let began = Instant::now();
+    let (Plan { changes, left, skipped }, proven) =
+        make_plan(&options, &cluster, key.name()).context("nothing was sent")?;
+    let count = changes.len();
+    if options.dry_run {
+        changes.iter().for_each(say);
+    }
+    say(format_args!(
+        "{count} names to restore, {left} changed by others since, {skipped} skipped"
+    ));
+    let mut outcomes = Outcomes { saved: count, ..Outcomes::default() };
+    if !options.dry_run && count > 0 {
+        let watch = Watch::start(&cluster, (proven.stamp().changes, proven.claim), began.elapsed());
+        outcomes = send::send(&cluster, key, in_rounds(changes), watch, UPDATE_TIMEOUT)?;
+        for name in &outcomes.overtaken {
+            say(format_args!("left {}: it has changed during this run", name.fmt_with_dot()));
+        }
+        say(format_args!("{} of {count} updates saved", outcomes.saved));
+    }
+    let status = match () {
+        () if outcomes.unknown > 0 => UNKNOWN,
+        () if skipped > 0 || outcomes.saved + outcomes.overtaken.len() < count => REFUSED,
+        () if left + outcomes.overtaken.len() > 0 => CHANGED_LATER,
+        () => SAVED,
+    };
+    Ok(status.into())
+}
+
+fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, LastChanges)> {
+    let (proven, is_current) = septet_client::current_changes(cluster).context(NO_PROOF)?;
+    ensure!(
+        is_current,
+        "too few sites vouch that their changes are the newest: see `septet status`"
+    );
+    let standing = operators::standing(cluster, signer)
+        .context("too few sites know this key: see `septet status`")?;
+    let sender = Sender { standing, signer: signer.clone() };
+    let by = proven.registrars.named(&options.by);
+    let by = by.with_context(|| format!("no registrar has the name {}", options.by))?;
+    let since_ms = options.since.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    let trails = read_trails(cluster, &proven, by, since_ms)?;
+
+    let (mut plan, mut reader, mut progress) =
+        (Plan::default(), NameReader::new(cluster), Progress::new());
+    let (names, count) = (Vec::from_iter(trails.keys().cloned()), proven.stamp().changes);
+    let is_new =
+        |it: &Claim| it.height >= proven.claim.height && it.time_ms >= proven.claim.time_ms;
+    for (done, batch) in names.chunks(MAX_NAMES).enumerate() {
+        progress.show("reading the names", Some((done * MAX_NAMES) as f64 / names.len() as f64));
+        let now = reader.read(batch, is_new).context(NO_PROOF_OF_NAMES)?;
+        for (name, found) in batch.iter().zip(&now.names) {
+            let (trail, shown) = (&trails[name], name.fmt_with_dot());
+            // A name inside another is free, and can come back only if that one goes.
+            let cover = (found.name != *name).then_some(found);
+            let free =
+                Found { name: name.clone(), owner: None, marks: <_>::default(), records: vec![] };
+            let found = cover.map_or(found, |_| &free);
+            let (undone, is_all) = trail.undo(found);
+            let goes =
+                |it: &Found| trails.get(&it.name).is_some_and(|t| t.undo(it).0.owner.is_none());
+            if let Some(cover) = cover.filter(|it| undone != free && !goes(it)) {
+                plan.left += 1;
+                progress.suspend(|| {
+                    say(format_args!("left {shown}: it now lies in {}", cover.name.fmt_with_dot()))
+                });
+                continue;
+            }
+            if let Some(other) = trail.other.as_ref().filter(|_| !is_all) {
+                plan.left += 1;
+                let what = if undone == *found { "" } else { " in part" };
+                progress.suspend(|| {
+                    say(format_args!("left {shown}{what}: {other} has changed it since"))
+                });
+            }
+            if undone != *found {
+                match change_of([found, &undone], count, &now.registrars, &sender, &cluster.origin)
+                {
+                    Ok(change) => plan.changes.push(change),
+                    Err(why) => {
+                        plan.skipped += 1;
+                        progress.suspend(|| say(format_args!("skipped {shown}: {why}")));
+                    }
+                }
+            }
+        }
+    }
+    Ok((plan, proven))
+}
+
+/// Rule: it reads every change from the first that may be meant to the last, or fails. One that it
+/// missed could be another's.
+fn read_trails(
+    cluster: &Cluster,
+    proven: &LastChanges,
+    by: Owner,
+    since_ms: u64,
+) -> Result<BTreeMap<Name, Trail>> {
+    let (chain, archive) = (&proven.chain, septet_client::archive(cluster));
+    let is_recent = |time_s: u32| u64::from(time_s) >= since_ms / 1000;
+    if let Some(until_s) = chain.forgotten_until_s().filter(|it| is_recent(*it)) {
+        bail!("the changes until {} are forgotten: give a later --since", date(until_s.into()));
+    }
+    let (volumes, mut trails) = (Vec::from_iter(chain.volumes()), BTreeMap::<Name, Trail>::new());
+    let begins_late =
+        volumes.last().is_some_and(|it| it.changes.start > 0 && is_recent(it.latest_s));
+    if begins_late && chain.forgotten_until_s().is_none() {
+        note("warning: changes from before the raise to level 9 cannot be taken back");
+    }
+    for volume in volumes.iter().rev().skip_while(|it| !is_recent(it.latest_s)) {
+        let changes = chain.changes(volume, None, &archive).with_context(|| {
+            format!("no site gives the changes just before {}", date(volume.latest_s.into()))
+        })?;
+        for Dated { time_ms, entry, .. } in changes {
+            if entry.by == Author::Registrar(by) && time_ms >= since_ms {
+                trails.entry(entry.name.clone()).or_default().note_own(&entry);
+                continue;
+            }
+            for name in entry.name.iter_suffixes().take(if is_of_lone_host(&entry) {
+                usize::MAX
+            } else {
+                1
+            }) {
+                if let Some(trail) = trails.get_mut(&name) {
+                    trail.note_other(&entry, proven.registrars.tell_author(entry.by));
+                }
+            }
+        }
+    }
+    Ok(trails)
+}
+
+/// From a name as it is, to what it is to become. `count` changes have been read.
+fn change_of(
+    sides: [&Found; 2],
+    count: u64,
+    registrars: &Registrars,
+    sender: &Sender,
+    origin: &Name,
+) -> Result<Change> {
+    let [old, new] = sides.map(|Found { owner, marks, records, .. }| match owner {
+        Some(owner) => Domain {
+            owner: registrars.word_for(*owner).into(),
+            records: records.clone(),
+            holds: marks.holds,
+        },
+        None => Domain::default(),
+    });
+    let change = Change {
+        name: sides[0].name.clone(),
+        undelegates: !new.owner.is_empty() && !new.has_ns() && sender.can_undelegate(),
+        old,
+        new,
+        via: None,
+        untouched_since: Some((count, sides[1].owner.unwrap_or(Owner::REGISTRY))),
+    };
+    sender.obstacle(&change, sides[0].marks, true).map_or(Ok(()), Err)?;
+    let update = change.in_one_update(origin, &|it| fits(it, origin, &sender.signer));
+    ensure!(update.is_some(), "its change is too large for one update: restore it from an export");
+    Ok(change)
+}

@@ -1,0 +1,106 @@
+//! Mends the NSEC3 chain after the edits of one version.
+//!
+//! The last version's chain is whole. So only the leaf before each name that comes or goes is looked
+//! up, and the old links tell the rest in one pass.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+
+use super::edits::Edit;
+use crate::Leaf;
+use crate::leaf::edit::set_next;
+use crate::trie::{FastKey, Key, Overlay, PREFETCH_KEYS};
+
+/// Fewer items take well under a millisecond, and are not worth waking other threads.
+const MIN_SPREAD_ITEMS: usize = 256;
+const ITEMS_PER_PART: usize = 64;
+
+/// What one version does to one leaf.
+pub(super) struct Change<New = Bytes> {
+    pub key: FastKey,
+    pub old: Option<Vec<u8>>,
+    pub new: Option<New>,
+}
+
+/// Whether this thread is one of several in a pool. Execution spreads its work only then, so its caller
+/// chooses whether, and over which threads.
+pub fn is_in_pool() -> bool {
+    rayon::current_thread_index().is_some() && rayon::current_num_threads() > 1
+}
+
+/// Has `work` go through `items` in parts, on several threads if they are many. Gives at least one result.
+pub(super) fn in_parts<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&[T]) -> R + Sync + Send,
+) -> Vec<R> {
+    match items.len() {
+        MIN_SPREAD_ITEMS.. if is_in_pool() => items.par_chunks(ITEMS_PER_PART).map(work).collect(),
+        _ => vec![work(items)],
+    }
+}
+
+/// The leaf before `key` in the ring.
+pub(super) fn predecessor<'a>(zone: &'a Overlay, key: &Key) -> (&'a Key, &'a [u8]) {
+    zone.before(key).or_else(|| zone.last()).expect("a zone has an apex")
+}
+
+/// Changes that leave these leaves as they are.
+pub(super) fn unchanged(zone: &Overlay, keys: &[Key]) -> Vec<Change> {
+    let unchanged = |key: &Key| {
+        let old = zone.read(key).map(Cow::into_owned);
+        Change { key: FastKey(*key), new: old.as_deref().map(Bytes::copy_from_slice), old }
+    };
+    keys.iter().map(unchanged).collect()
+}
+
+/// The sorted `edits` of `zone`, and those of their neighbours, all with their new links.
+pub(super) fn mended(zone: &Overlay, edits: Vec<(FastKey, Edit)>) -> Vec<Change> {
+    let came_or_went = edits.iter().filter(|(_, it)| it.old.is_some() != it.new.is_some());
+    let neighbours = in_parts(&Vec::from_iter(came_or_went.map(|it| it.0.0)), |keys| {
+        // What it unpacks is then freed at once, and by this thread.
+        let zone = zone.clone();
+        let neighbour = |key| {
+            let (key, value) = predecessor(&zone, key);
+            Change { key: FastKey(*key), old: Some(value.to_vec()), new: Some(value.to_vec()) }
+        };
+        let keys = keys.chunks(PREFETCH_KEYS).inspect(|keys| zone.prefetch(keys)).flatten();
+        Vec::from_iter(keys.map(neighbour))
+    });
+    let edits = edits.into_iter().map(|(key, Edit { old, new, .. })| Change { key, old, new });
+    let mut all = Vec::from_iter(edits.chain(neighbours.into_iter().flatten()));
+    // The sort is stable, so a neighbour that is edited keeps its edit.
+    all.sort_by_key(|it| it.key);
+    all.dedup_by_key(|it| it.key);
+    link(&mut all);
+    let freeze =
+        |Change { key, old, new }: Change<Vec<u8>>| Change { key, old, new: new.map(Bytes::from) };
+    all.into_iter().map(freeze).collect()
+}
+
+/// Each leaf that comes or goes has the one that was before it among `all`.
+fn link(all: &mut [Change<Vec<u8>>]) {
+    let Some(start) = all.iter().position(|it| it.old.is_some() && it.new.is_some()) else {
+        return;
+    };
+    let close = |all: &mut [Change<Vec<u8>>], open: Option<usize>, next: Key| {
+        if let Some(value) = open.and_then(|at| all[at].new.as_mut()) {
+            set_next(value, &next);
+        }
+    };
+    // The last leaf that stays, while its link is unknown, and the first old leaf that is still to come.
+    let (mut open, mut next_old) = (None, all[start].key.0);
+    for at in (start..all.len()).chain(0..start) {
+        let (key, old_link) =
+            (all[at].key.0, all[at].old.as_deref().map(|it| Leaf::new(it).next()));
+        if old_link.is_some() && key != next_old {
+            close(all, open.take(), next_old);
+        }
+        if all[at].new.is_some() {
+            close(all, open.replace(at), key);
+        }
+        next_old = old_link.unwrap_or(next_old);
+    }
+    close(all, open, next_old);
+}
