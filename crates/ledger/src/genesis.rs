@@ -184,8 +184,9 @@ impl Genesis {
             "its rights name a registrar that has no key",
         )?;
         ensure(
-            self.rights.are_default() || self.heritage.is_none() && self.first_level() >= Level::V9,
-            "only a new cluster of format 9 or later can begin with roles and limits",
+            self.rights.are_default()
+                || self.heritage.is_none() && self.first_level() >= Level::V10,
+            "only a new cluster of format 10 or later can begin with roles and limits",
         )
     }
 

@@ -31,9 +31,9 @@ pub struct Level(pub u32);
 
 impl Level {
     /// That of this release.
-    pub const V9: Self = Self(9);
+    pub const V10: Self = Self(10);
     /// The live level: the only one at which this release takes updates. New clusters begin at it.
-    pub const NEWEST: Self = Self::V9;
+    pub const NEWEST: Self = Self::V10;
 }
 
 /// The cluster has gone on to rules that this release does not have.

@@ -50,7 +50,7 @@ pub struct OtherRelease {
 
 impl Protocol {
     /// That of this release.
-    pub const SPOKEN: Self = Self(9);
+    pub const SPOKEN: Self = Self(10);
 
     /// How a handshake names it.
     pub fn to_bytes(self) -> [u8; 4] {

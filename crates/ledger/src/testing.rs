@@ -420,11 +420,11 @@ impl Log {
     }
 
     /// Approved by `o1` and `o2`, and if need be by the administrators of sites 1 to 3, for a minute.
-    /// A plain order gets the condition that it would be proposed with now, except in an old log
+    /// A plain order gets the condition that it would be proposed with now, except in a log below level 9
     /// whose raise is not barred.
     pub fn mandate(&self, action: Action) -> Mandate {
         let is_old =
-            self.ledger.progress().level.is_old() && self.state().nested_names().is_empty();
+            self.ledger.progress().level < Level::V9 && self.state().nested_names().is_empty();
         match is_old || action.plain() != &action {
             true => self.mandate_as_it_is(action),
             false => self.mandate_as_it_is(action.bound(&self.cluster, self.state())),

@@ -153,7 +153,7 @@ mod tests {
     fn a_replica_refuses_a_warden_of_another_protocol_and_gives_the_step() {
         let of_9c93cd50 = r#"{"config":{},"genesis":{}}"#;
         let of_0_2_0 = r#"{"warden_max_level":8,"handout":{"config":{}}}"#;
-        let later = r#"{"protocol":{"oldest":10,"newest":10},"handout":[]}"#;
+        let later = r#"{"protocol":{"oldest":11,"newest":11},"handout":[]}"#;
         for line in [of_9c93cd50, of_0_2_0, later] {
             let refusal = Handout::receive(line.as_bytes()).unwrap_err().to_string();
             assert!(refusal.contains("restart the sites as docs/upgrading.md says"), "{refusal}");

@@ -349,7 +349,7 @@ impl Ledger {
         let (whole, mut changed) = (self.progress.renewal.whole, false);
         if self.written.0.height == 0 {
             self.take_import(&key);
-            if !self.progress.level.is_old() {
+            if !legacy::blocks::has_no_salt(self.progress.level) {
                 salt::choose(&mut self.books, &period, block);
             }
             changed = true;

@@ -1,7 +1,7 @@
 //! What keeps a cluster at level 7: a delegation that lies below another registered name.
 //!
 //! The raise lists such names in the books. From then on, updates and orders can change only those, by
-//! the rules of level 7. No earlier release has written such a list, so no stored block meets one.
+//! the rules of level 7. No release below level 9 has written such a list.
 
 use crate::{
     Ledger, Level, State, books,
@@ -40,7 +40,7 @@ impl Bar {
 
     /// That of books at `level`, if the raise has been refused.
     pub(crate) fn read<'a>(level: Level, books: impl Fn(&Key) -> Option<&'a [u8]>) -> Option<Self> {
-        level.is_old().then(|| books(&books::BAR))?.map(books::decode)
+        (level < Level::V9).then(|| books(&books::BAR))?.map(books::decode)
     }
 
     /// The pairs that are not yet mended.

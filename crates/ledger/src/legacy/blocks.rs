@@ -73,7 +73,12 @@ pub(crate) fn ignores_tick_requests(level: Level) -> bool {
     level < Level::V9
 }
 
-/// Below level 9 the first signing's batches have one size, and a rollover takes none.
-pub(crate) fn has_small_batches(level: Level) -> bool {
+/// Below level 9 the zone's hashes have no salt.
+pub(crate) fn has_no_salt(level: Level) -> bool {
     level < Level::V9
+}
+
+/// Below level 10 the first signing's batches have one size, and a rollover takes none.
+pub(crate) fn has_small_batches(level: Level) -> bool {
+    level < Level::V10
 }

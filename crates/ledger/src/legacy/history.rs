@@ -5,7 +5,7 @@
 //! They tell what came before it, until its window has moved on.
 
 use crate::{
-    Progress, books,
+    Level, Progress, books,
     chain::{Author, Change, Moment, Note},
     history::Since,
 };
@@ -103,16 +103,16 @@ pub(crate) fn note(books: &mut Overlay, time_ms: u64, by: Author, name: &Name, c
     books.put(books::HISTORY, Some(books::encode(&totals)));
 }
 
-/// Writes `new` to its page, and says so, if the level is old.
+/// Writes `new` to its page, and says so, below level 9.
 pub(crate) fn takes_note(books: &mut Overlay, at: &Progress, by: Author, new: &Note) -> bool {
-    let changes = new.what.iter().flatten().filter(|_| at.level.is_old());
+    let changes = new.what.iter().flatten().filter(|_| at.level < Level::V9);
     changes.for_each(|change| note(books, at.time_ms, by, &new.name, *change));
-    at.level.is_old()
+    at.level < Level::V9
 }
 
-/// Counts a change that gets no page, if the level is old.
+/// Counts a change that gets no page, below level 9.
 pub(crate) fn take_moment(books: &mut Overlay, at: &Progress) -> Option<Moment> {
-    at.level.is_old().then(|| {
+    (at.level < Level::V9).then(|| {
         let mut totals = Totals::read(books.get(&books::HISTORY));
         totals.changes += 1;
         books.put(books::HISTORY, Some(books::encode(&totals)));

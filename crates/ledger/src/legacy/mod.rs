@@ -1,4 +1,4 @@
-//! What levels 6 to 8 did differently, for the blocks that earlier releases have stored.
+//! What levels 6 to 9 did differently, for the blocks that earlier releases have stored.
 //!
 //! **Rule:** a stored block is executed bit for bit as the release that ordered it would have done.
 //! Its updates may have been acknowledged, and another site may have sealed its version.
@@ -43,8 +43,11 @@ impl Level {
     pub const V7: Self = Self(7);
     /// That of release 0.2.0.
     pub const V8: Self = Self(8);
+    /// That of commit 82180db4.
+    pub const V9: Self = Self(9);
 
-    /// Whether a cluster at this level has yet to be raised.
+    /// Whether a cluster at this level has yet to be raised. An old rule names its levels instead, since
+    /// this comes to mean one more with each release.
     pub fn is_old(self) -> bool {
         self < Self::NEWEST
     }

@@ -24,7 +24,7 @@ const UNCONDITIONAL: &[u8] = b"ANY.";
 pub(crate) fn ignores(level: Level, action: &Action) -> bool {
     level
         < match action {
-            Action::LimitRedirections { .. } => Level::V9,
+            Action::LimitRedirections { .. } => Level::V10,
             Action::RaiseSerial { .. } => Level::V8,
             Action::Disown { .. }
             | Action::IfUnchanged { .. }
@@ -62,7 +62,7 @@ pub(crate) fn has_free_empty_names(level: Level) -> bool {
 
 /// The decision on an order of an older release, in a block below level 9.
 ///
-/// No stored block meets a [`Bar`]. An order that does is new, and needs its counts as at level 9.
+/// An order that meets a [`Bar`] is of a later release, and needs its counts as at level 9.
 pub(crate) fn decide(office: &mut Office, mandate: &Mandate) -> Option<Decision> {
     match office.progress.level {
         level if Bar::read(level, |key| office.books.get(key)).is_some() => None,
@@ -76,7 +76,7 @@ pub(crate) fn decide(office: &mut Office, mandate: &Mandate) -> Option<Decision>
 pub(crate) fn carry_out(office: &mut Office, mandate: &Mandate) -> Option<Decision> {
     let level = office.progress.level;
     Some(match mandate.proposal.action.plain() {
-        Action::RaiseLevel { level: new, .. } if level.is_old() => Objection::LevelReached
+        Action::RaiseLevel { level: new, .. } if level < Level::V9 => Objection::LevelReached
             .unless(new > office.next_level)
             .map(|()| *office.next_level = *new),
         Action::SetRecords { name, rtype, ttl, data } if level < Level::V8 => {
@@ -89,11 +89,11 @@ pub(crate) fn carry_out(office: &mut Office, mandate: &Mandate) -> Option<Decisi
                 );
             })
         }
-        Action::RetireKey { tag, ds_ttl_s } if level.is_old() => {
+        Action::RetireKey { tag, ds_ttl_s } if level < Level::V9 => {
             let now_ms = office.progress.clock.steady_ms;
             office.change_keys(|it| keys::retire(level, it, *tag, *ds_ttl_s, now_ms))
         }
-        Action::SetForeignKeys { keys: texts, other_algorithm } if level.is_old() => {
+        Action::SetForeignKeys { keys: texts, other_algorithm } if level < Level::V9 => {
             office.change_keys(|it| keys::set_foreign(level, it, texts, *other_algorithm))
         }
         Action::SetBrake { registrar, deletions, quota } if level < Level::V8 => {
@@ -304,5 +304,5 @@ fn fits_below_level_8(is_cut: bool, [old, new]: [&[Record]; 2], level: Level) ->
 
 /// Below level 9 the history has no records, so an order's name need not be fit to be looked up.
 pub(crate) fn notes_no_records(level: Level) -> bool {
-    level.is_old()
+    level < Level::V9
 }

@@ -17,14 +17,14 @@ fn key(request: &Request) -> Key {
     key
 }
 
-/// Writes `entry`, and says so, if the level is old.
+/// Writes `entry`, and says so, below level 9.
 pub(crate) fn remembers(
     books: &mut Overlay,
     level: Level,
     request: &Request,
     entry: &Entry,
 ) -> bool {
-    level.is_old().then(|| books.put(key(request), Some(books::encode(entry)))).is_some()
+    (level < Level::V9).then(|| books.put(key(request), Some(books::encode(entry)))).is_some()
 }
 
 pub(crate) fn find<'a>(

@@ -1,10 +1,11 @@
 //! Brings the state of an old level to the live one.
 //!
 //! A leader puts the [raise](crate::Notice::raise) into its block, and the votes for that block decide
-//! it. It comes before the block's orders and updates, so those are executed at the live level. Earlier
-//! releases raised the level by an order, at the end of a block, and their stored blocks still do.
+//! it. It comes before the block's orders and updates, so those are executed at the live level. A
+//! stored block may have the raise to level 9. Still earlier releases raised the level by an order, at the
+//! end of a block, and their stored blocks still do.
 //!
-//! Each level has one step here. What a change of execution needs in old data goes into [`to_level_9`].
+//! Each level has one step here. What a change of execution needs in old data goes into [`to_level_10`].
 
 use super::{bar::Bar, keys, mend, names};
 use crate::{
@@ -46,20 +47,25 @@ pub(crate) fn run(ledger: &mut Ledger, block: &Block, key: &ZoneKey) -> bool {
     let is_barred = Bar::read(progress.level, |key| books.get(key)).is_some_and(|bar| {
         bar.standing(|name| zone.leaf(name), |key| books.get(key)).next().is_some()
     });
-    if !progress.level.is_old() || block.raise() != Some(Level::NEWEST) || is_barred {
-        return false;
+    let is_a_rise = |level: &Level| *level >= Level::V9 && *level > progress.level && !is_barred;
+    let Some(level) = block.raise().filter(is_a_rise) else { return false };
+    if progress.level < Level::V9 {
+        to_level_7(ledger);
+        if let Err(bar) = to_level_8(ledger, key, Some(Author::NO_ORDER)) {
+            ledger.books.put(books::BAR, Some(books::encode(&bar)));
+            return true;
+        }
+        to_level_9(ledger, block);
     }
-    to_level_7(ledger);
-    match to_level_8(ledger, key, Some(Author::NO_ORDER)) {
-        Ok(()) => to_level_9(ledger, block),
-        Err(bar) => ledger.books.put(books::BAR, Some(books::encode(&bar))),
+    if level >= Level::V10 {
+        to_level_10(ledger);
     }
     true
 }
 
-/// Ends a version at an old level, whose orders have raised that to `ordered`.
+/// Ends a version below level 9, whose orders have raised that to `ordered`.
 pub(crate) fn run_ordered(ledger: &mut Ledger, block: &Block, key: &ZoneKey, ordered: Level) {
-    if !ledger.progress.level.is_old() {
+    if ledger.progress.level >= Level::V9 {
         return;
     }
     // These also run in the first version of a cluster that begins at their level.
@@ -73,13 +79,13 @@ pub(crate) fn run_ordered(ledger: &mut Ledger, block: &Block, key: &ZoneKey, ord
     }
 }
 
-/// Stands for [`take`](crate::import::take) in the first version of a cluster that begins at an old level, and leaves
+/// Stands for [`take`](crate::import::take) in the first version of a cluster that begins below level 9, and leaves
 /// the rest to [`run_ordered`]. True if it does.
 ///
 /// Below level 8 the longest TTL stays unknown, and that of the keys stays as it is.
 pub(crate) fn take_import(ledger: &mut Ledger, key: &ZoneKey) -> bool {
     let Ledger { cluster, zone, books, progress, affairs, .. } = ledger;
-    if !progress.level.is_old() {
+    if progress.level >= Level::V9 {
         return false;
     }
     let held_ttl_s = undelegated::take_from_import(books, zone);
@@ -126,16 +132,20 @@ fn to_level_8(ledger: &mut Ledger, key: &ZoneKey, author: Option<Author>) -> Res
 }
 
 /// It does not read the zone. Whoever makes its version hashes all leaves anew, under the salt.
-fn to_level_9(ledger: &mut Ledger, block: &Block) {
-    // Simplex's terms can change only where an epoch begins.
-    ledger.seat_anew();
-    let Ledger { zone, books, progress, affairs, .. } = ledger;
+fn to_level_9(Ledger { zone, books, progress, affairs, .. }: &mut Ledger, block: &Block) {
     salt::choose(books, affairs.period.as_ref().expect("the key is made"), block);
     // Rule: a revision names one root of the zone. So the new root gets a new one.
     zone.renew_apex();
     [books::BAR, books::LEFT_OVERS_UNTIL].into_iter().for_each(|key| books.put(key, None));
     affairs.keys.iter_mut().for_each(keys::convert);
     progress.level = Level::V9;
+}
+
+/// It does not read the zone.
+fn to_level_10(ledger: &mut Ledger) {
+    // Simplex's terms can change only where an epoch begins.
+    ledger.seat_anew();
+    ledger.progress.level = Level::V10;
 }
 
 /// Overrules the orders for level 8 among the `mandates` of a block whose repair is refused. They are

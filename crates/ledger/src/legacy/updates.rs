@@ -16,9 +16,9 @@ pub(crate) fn has_no_brake(level: Level) -> bool {
     level < Level::V7
 }
 
-/// Below level 9 redirections are not counted.
+/// Below level 10 redirections are not counted.
 pub(crate) fn overlooks_redirections(level: Level) -> bool {
-    level < Level::V9
+    level < Level::V10
 }
 
 /// To a level that lacks `directive`, its record is an ordinary TXT record.

@@ -35,7 +35,7 @@ fn no_block_is_executed_that_raises_the_cluster_to_an_unknown_level() {
 #[test]
 fn only_the_legacy_folder_names_an_old_level() {
     let found = std::process::Command::new("grep")
-        .args(["-rlE", "Level::V[678]", "src", "--exclude-dir=legacy", "--exclude=testing.rs"])
+        .args(["-rlE", "Level::V[6-9]", "src", "--exclude-dir=legacy", "--exclude=testing.rs"])
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .output()
         .unwrap();
@@ -46,8 +46,8 @@ fn only_the_legacy_folder_names_an_old_level() {
 fn the_level_follows_the_progress_and_is_left_out_at_six() {
     let encoded = |level| borsh::to_vec(&Progress { level, ..Progress::default() }).unwrap();
     assert_eq!(encoded(Level::V7), [encoded(Level::V6), vec![7, 0, 0, 0]].concat());
-    let later = [encoded(Level(10)), b"what level 10 adds".to_vec()].concat();
-    assert_eq!(borsh::from_slice::<Progress>(&later).unwrap().level, Level(10));
+    let later = [encoded(Level(11)), b"what level 11 adds".to_vec()].concat();
+    assert_eq!(borsh::from_slice::<Progress>(&later).unwrap().level, Level(11));
 }
 
 #[test]
@@ -64,5 +64,5 @@ fn a_transfer_port_tells_another_release_from_another_cluster() {
         assert_eq!(own.welcome(&greeting.try_into().unwrap()), refusal(7));
     }
     // Those read a range, which must lie above theirs.
-    assert_eq!(own.greeting()[28..], [9, 0, 9, 0]);
+    assert_eq!(own.greeting()[28..], [10, 0, 10, 0]);
 }

@@ -20,14 +20,14 @@ fn an_unknown_format_or_a_bad_setting_is_a_clear_error() {
     };
     let (first, later) = (r#""format": 1"#, r#""format": 2, "novelty": true"#);
     spoil("site/card.json", first, later, &join, "card.json is in format 2");
-    let (current, next) = (r#""format": 9"#, r#""format": 10, "novelty": true"#);
-    spoil("genesis.json", current, next, &join, "genesis.json is in format 10");
+    let (current, next) = (r#""format": 10"#, r#""format": 11, "novelty": true"#);
+    spoil("genesis.json", current, next, &join, "genesis.json is in format 11");
     site.fail(check, "has not joined");
     site.succeed(&join);
     site.succeed(check);
     let unwritten = format!("{} {check} >/dev/full || echo $?", env!("CARGO_BIN_EXE_septet"));
     assert_eq!(site.shell(&unwritten), "74\n");
-    spoil("site/genesis.json", current, next, "site run --dir site", "is in format 10");
+    spoil("site/genesis.json", current, next, "site run --dir site", "is in format 11");
     spoil("site/genesis.json", current, first, "site run --dir site", "is in format 1");
     site.write("cluster.json", &format!("{{{later}}}"));
     site.fail("export --cluster cluster.json", "is in format 2");

@@ -62,10 +62,10 @@ fn an_upgrade_is_a_warning_until_the_level_has_risen() {
         summary(|reports| {
             for (at, it) in reports.iter_mut().flatten().rev().enumerate() {
                 (it.release, it.max_level, it.protocol) = match at < sites {
-                    true => (Some("next".into()), Level(9), Protocol::SPOKEN),
+                    true => (Some("next".into()), Level::NEWEST, Protocol::SPOKEN),
                     false => (old.release.clone(), old.max_level, old.protocol),
                 };
-                it.level = if at < raised { Level(9) } else { old.level };
+                it.level = if at < raised { Level::NEWEST } else { old.level };
             }
         })
     };
@@ -76,7 +76,7 @@ fn an_upgrade_is_a_warning_until_the_level_has_risen() {
     assert!(screen.contains("level 8, release next at sites 4, 5, 6, 7; 0.2.0 at"), "{screen}");
     let json = serde_json::to_value(&half_way).unwrap();
     assert!(json["level"] == 8 && json["replicas"][0]["release"] == "0.2.0", "{json}");
-    assert_eq!(json["replicas"][6]["protocols"], serde_json::json!({"oldest": 9, "newest": 9}));
+    assert_eq!(json["replicas"][6]["protocols"], serde_json::json!({"oldest": 10, "newest": 10}));
 
     // Two liars cannot end the warning.
     for (raised, health) in [(0, Health::Warning), (2, Health::Warning), (7, Health::Ok)] {

@@ -25,7 +25,7 @@ const MAX_BYTES: u64 = 1 << 30;
 /// Every `septet` has this, in the help for `septet replica`.
 const SEPTET_MARK: &[u8] = b"Which incarnation to run";
 /// Only the programs that have this constant can run under this warden.
-const OWN_MARK: &[u8] = b"septet: a replica for the wardens of protocol 9";
+const OWN_MARK: &[u8] = b"septet: a replica for the wardens of protocol 10";
 
 pub(crate) enum Binary {
     /// The very file that the warden runs from. Linux lets nobody write to it, and the warden

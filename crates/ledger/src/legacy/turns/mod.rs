@@ -1,4 +1,4 @@
-//! Who may lead at levels 6 to 8, where the sites take turns of one view each.
+//! Who may lead at levels 6 to 9, where the sites take turns of one view each.
 //!
 //! Each leader writes into its block how much time it sees every other leader waste. One that
 //! f + 1 accuse, and so at least one honest site, is benched: it loses its turns but not its vote.

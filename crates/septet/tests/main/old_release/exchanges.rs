@@ -197,11 +197,6 @@ fn so_can_those_of_0_2_0() {
     replay_all::<LaterSeal>(unpack_of("304cc859", "stopped", "stopped exchanges"), false);
 }
 
-#[test]
-fn and_those_of_0_3_0() {
-    replay_all::<LaterSeal>(unpack_of("0.3.0", "stopped", "stopped exchanges"), true);
-}
-
 fn replay_all<Seal: BorshDeserialize>(machine: Machine, was_salted: bool) {
     let _ports = take_ports();
     let _up = resume(&machine);

@@ -17,7 +17,7 @@ fn receipts_still_prove_their_outcomes() {
 #[test]
 fn proposals_keep_their_approvals() {
     assert_approved(&unpack("stopped"), "proposals/*");
-    assert_approved(&unpack_of("0.3.0", "stopped", "stopped unsubmitted"), "unsubmitted/*");
+    assert_approved(&unpack_of("304cc859", "stopped", "stopped unsubmitted"), "unsubmitted/*");
 }
 
 fn assert_approved(machine: &Machine, proposals: &str) {

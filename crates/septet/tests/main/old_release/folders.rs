@@ -27,7 +27,7 @@ fn upgrade(fixture: &str, incarnation_of_site_1: u64) {
     register(&machine, "before.quill.");
     assert_no_folder_was_rejected(&machine, &[incarnation_of_site_1, 2, 1, 1]);
 
-    machine.fail("operator propose --genesis c/genesis.json raise-level 10", "level 10");
+    machine.fail("operator propose --genesis c/genesis.json raise-level 11", "level 11");
     raise_level(&machine);
     up.stop(Signal::SIGTERM);
     let _up = resume(&machine);
