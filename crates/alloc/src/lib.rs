@@ -6,6 +6,9 @@
 
 #![allow(unsafe_code)]
 
+mod counting;
+
+pub use counting::Counting;
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
 

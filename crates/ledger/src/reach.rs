@@ -164,7 +164,7 @@ impl Reach<'_> {
     fn add_held_servers(&mut self) {
         for server in &self.servers {
             // Of a name that these blocks put on hold, this adds the hosts that its list has overlooked.
-            let has_leaf = self.zone.get(&nsec3::hash(server)).is_some();
+            let has_leaf = self.zone.contains(&nsec3::hash(server));
             let may_be_held = |name: &[u8]| {
                 undelegated::held(&self.books, name).is_some()
                     || (has_leaf && self.mentioned.contains(name))
@@ -178,7 +178,7 @@ impl Reach<'_> {
     /// Those of the leaves' hashes that are in the zone, and have not been mentioned.
     fn further_look_alikes(&self) -> Vec<Vec<u8>> {
         let all = self.leaves.iter().map(|it| look_alike(&nsec3::hash(it), self.origin.as_slice()));
-        all.filter(|it| self.zone.get(&nsec3::hash(it)).is_some() && !self.mentioned.contains(it))
+        all.filter(|it| self.zone.contains(&nsec3::hash(it)) && !self.mentioned.contains(it))
             .collect()
     }
 
@@ -194,9 +194,9 @@ impl Reach<'_> {
         let mut facts = BTreeSet::new();
         for key in self.leaves.iter().map(|name| nsec3::hash(name)) {
             // A neighbour that goes too is among the leaves, so its own neighbour is added as well.
-            let neighbour = self.zone.before(&key).or_else(|| self.zone.last());
+            let neighbour = self.zone.key_before(Some(&key)).or_else(|| self.zone.key_before(None));
             facts.extend([Fact::Records(key), Fact::Nsec3(key)]);
-            facts.extend(neighbour.map(|(key, _)| Fact::Nsec3(*key)));
+            facts.extend(neighbour.map(Fact::Nsec3));
         }
         facts.into_iter().collect()
     }

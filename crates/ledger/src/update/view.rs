@@ -139,11 +139,12 @@ impl<'a> View<'a> {
         let Edit { cut, before, after, .. } = edit;
         self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
         if before.is_empty() != after.is_empty() || edit.marks.holds.any() != edit.holds.any() {
-            let neighbours = below(cut, self.origin()).map(|name| self.draft.neighbour(name));
-            let own = neighbours.filter(|(owner, _)| *owner == edit.owner);
+            let draft = self.draft;
+            let own =
+                below(cut, self.origin()).filter_map(|it| draft.neighbour_bytes(it, edit.owner));
             // No name is refused because it follows a provider.
             let most = if self.may_overdraw { ORDINARY_PROVIDER_BYTES } else { usize::MAX };
-            self.rewrite_bytes -= own.map(|(_, it)| excess_bytes(it.min(most))).sum::<i64>();
+            self.rewrite_bytes -= own.map(|it| excess_bytes(it.min(most))).sum::<i64>();
         }
     }
 

@@ -32,3 +32,4 @@ mod ticks;
 mod undelegated;
 mod update;
 mod versions;
+mod work;

@@ -41,16 +41,16 @@ pub(super) fn in_parts<T: Sync, R: Send>(
     }
 }
 
-/// The leaf before `key` in the ring.
-pub(super) fn predecessor<'a>(zone: &'a Overlay, key: &Key) -> (&'a Key, &'a [u8]) {
-    zone.before(key).or_else(|| zone.last()).expect("a zone has an apex")
+/// The key of the leaf before `key` in the ring.
+pub(super) fn predecessor(zone: &Overlay, key: &Key) -> Key {
+    zone.key_before(Some(key)).or_else(|| zone.key_before(None)).expect("a zone has an apex")
 }
 
 /// Changes that leave these leaves as they are.
-pub(super) fn unchanged(zone: &Overlay, keys: &[Key]) -> Vec<Change> {
+pub(super) fn unchanged<New: From<Vec<u8>>>(zone: &Overlay, keys: &[Key]) -> Vec<Change<New>> {
     let unchanged = |key: &Key| {
         let old = zone.read(key).map(Cow::into_owned);
-        Change { key: FastKey(*key), new: old.as_deref().map(Bytes::copy_from_slice), old }
+        Change { key: FastKey(*key), new: old.clone().map(New::from), old }
     };
     keys.iter().map(unchanged).collect()
 }
@@ -58,21 +58,19 @@ pub(super) fn unchanged(zone: &Overlay, keys: &[Key]) -> Vec<Change> {
 /// The sorted `edits` of `zone`, and those of their neighbours, all with their new links.
 pub(super) fn mended(zone: &Overlay, edits: Vec<(FastKey, Edit)>) -> Vec<Change> {
     let came_or_went = edits.iter().filter(|(_, it)| it.old.is_some() != it.new.is_some());
+    let is_edited = |key: &Key| edits.binary_search_by_key(&FastKey(*key), |it| it.0).is_ok();
     let neighbours = in_parts(&Vec::from_iter(came_or_went.map(|it| it.0.0)), |keys| {
-        // What it unpacks is then freed at once, and by this thread.
-        let zone = zone.clone();
-        let neighbour = |key| {
-            let (key, value) = predecessor(&zone, key);
-            Change { key: FastKey(*key), old: Some(value.to_vec()), new: Some(value.to_vec()) }
-        };
         let keys = keys.chunks(PREFETCH_KEYS).inspect(|keys| zone.prefetch(keys)).flatten();
-        Vec::from_iter(keys.map(neighbour))
+        Vec::from_iter(keys.map(|key| predecessor(zone, key)).filter(|key| !is_edited(key)))
     });
+    // Any number of names can follow one leaf, which may be a provider's. It is copied once.
+    let mut neighbours = neighbours.concat();
+    neighbours.sort_unstable_by_key(|key| FastKey(*key));
+    neighbours.dedup();
+    let neighbours = in_parts(&neighbours, |keys| unchanged(zone, keys));
     let edits = edits.into_iter().map(|(key, Edit { old, new, .. })| Change { key, old, new });
     let mut all = Vec::from_iter(edits.chain(neighbours.into_iter().flatten()));
-    // The sort is stable, so a neighbour that is edited keeps its edit.
     all.sort_by_key(|it| it.key);
-    all.dedup_by_key(|it| it.key);
     link(&mut all);
     let freeze =
         |Change { key, old, new }: Change<Vec<u8>>| Change { key, old, new: new.map(Bytes::from) };

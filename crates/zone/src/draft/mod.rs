@@ -231,13 +231,14 @@ impl Draft {
         Leaf::new(self.value(&self.apex).expect("a zone has an apex"))
     }
 
-    /// The leaf whose NSEC3 link changes if the lower-case `name` comes or goes, as of the last
-    /// finished version: its owner, and the bytes of its RDATA and of its glue's names.
-    pub fn neighbour(&self, name: &[u8]) -> (Owner, usize) {
-        let leaf = Leaf::new(links::predecessor(&self.finished, &nsec3::hash(name)).1);
+    /// The bytes of RDATA and of glue's names in the leaf whose NSEC3 link changes if the lower-case
+    /// `name` comes or goes, as of the last finished version. None unless that leaf is `owner`'s.
+    pub fn neighbour_bytes(&self, name: &[u8], owner: Owner) -> Option<usize> {
+        let value = self.finished.read(&links::predecessor(&self.finished, &nsec3::hash(name)))?;
+        let leaf = Some(Leaf::new(&value)).filter(|it| it.owner() == owner)?;
         let rdatas = leaf.rrsets().flat_map(|rrset| rrset.rdatas()).map(<[u8]>::len);
         let glue = leaf.glue().map(|glue| glue.name.len() + glue.rdata.len());
-        (leaf.owner(), rdatas.chain(glue).sum())
+        Some(rdatas.chain(glue).sum())
     }
 
     /// The serial, with all edits so far.
@@ -318,12 +319,12 @@ impl Draft {
     pub fn renew_apex(&mut self) {
         let below_apex = |label: &[u8]| nsec3::hash(&[label, self.origin.as_slice()].concat());
         let mut keys = vec![self.apex, below_apex(SEAL_LABEL)];
-        keys.push(*links::predecessor(&self.finished, &below_apex(b"\x01*")).0);
+        keys.push(links::predecessor(&self.finished, &below_apex(b"\x01*")));
         let servers = self.apex_node().rrset(Rtype::NS).map(|ns| ns.rdatas.clone());
         for server in servers.into_iter().flatten().flat_map(Name::from_octets) {
             keys.extend(server.iter_suffixes().map(|name| key_of(&name)));
         }
-        keys.retain(|key| self.finished.get(key).is_some());
+        keys.retain(|key| self.finished.contains(key));
         self.renewed.extend(keys.into_iter().map(FastKey));
     }
 

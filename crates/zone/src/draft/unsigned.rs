@@ -49,6 +49,11 @@ impl Unsigned {
         &self.messages
     }
 
+    /// How many leaves are written, removed or renewed.
+    pub fn leaf_count(&self) -> usize {
+        self.leaves.len()
+    }
+
     /// The facts that change, in the order of their keys.
     pub fn touched(&self) -> &[Fact] {
         &self.touched

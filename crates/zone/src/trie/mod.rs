@@ -199,6 +199,13 @@ impl Trie {
         self.tree.node.floor::<false>(0, key).map(|(place, _)| self.lend(place))
     }
 
+    /// The greatest key that is less than `end`, or with none the greatest of all. It unpacks no value.
+    pub fn key_before(&self, end: Option<&Key>) -> Option<Key> {
+        let node = &self.tree.node;
+        let place = end.map_or_else(|| node.last(), |end| Some(node.floor::<false>(0, end)?.0));
+        place.map(|(bucket, index)| bucket.key(index))
+    }
+
     /// The entry with the greatest key.
     pub fn last(&self) -> Option<(&Key, &[u8])> {
         self.tree.node.last().map(|place| self.lend(place))

@@ -8,10 +8,11 @@
 //! in a few large pieces, and a rebase leaves it alone.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{iter, mem};
 
 use bytes::Bytes;
@@ -20,6 +21,11 @@ use super::bucket::as_numbers;
 use super::key_filter::KeyFilter;
 use super::watch::{Reads, Watch};
 use super::{Changes, Key, Prefix, Trie};
+
+/// A search for a neighbour passes over at most so many rows, and then asks [`Overlay::floors`].
+const MAX_PASSED_ROWS: usize = 16;
+
+thread_local!(static READS: Cell<u64> = const { Cell::new(0) });
 
 /// A trie, and the edits that it does not hold yet.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +42,8 @@ pub struct Overlay {
     dead_rows: usize,
     /// Has at least the keys of the index, which behind large blocks fits in no cache.
     indexed: Arc<KeyFilter>,
+    /// See [`Self::floors`].
+    floors: Arc<OnceLock<Vec<Option<Key>>>>,
     /// The puts since the last commit.
     open: BTreeMap<FastKey, Option<Bytes>>,
     /// Rule: each read of `open` is noted here.
@@ -82,6 +90,12 @@ impl Overlay {
         Overlay { base, ..Overlay::default() }
     }
 
+    /// How many entries and rows this thread has looked up or passed over, in all overlays. Tests
+    /// bound an update's work by it.
+    pub fn reads_so_far() -> u64 {
+        READS.get()
+    }
+
     /// A copy that notes what is read of it.
     pub fn watched(&self) -> Overlay {
         Overlay { watch: Watch::on(), ..self.clone() }
@@ -114,6 +128,7 @@ impl Overlay {
 
     /// None if the base has the answer.
     fn edited(&self, key: &Key) -> Option<Option<&[u8]>> {
+        READS.set(READS.get() + 1);
         self.watch.note(key);
         if let Some(value) = self.open.get(&FastKey(*key)) {
             return Some(value.as_deref());
@@ -133,35 +148,57 @@ impl Overlay {
         self.base.prefetch_for(keys, false);
     }
 
-    /// As [`Trie::before`].
-    pub fn before(&self, key: &Key) -> Option<(&Key, &[u8])> {
-        let rows = &self.index[..self.rows_before(key)];
-        self.last_within(Bound::Excluded(FastKey(*key)), rows, self.base.before(key))
-    }
-
-    /// As [`Trie::last`].
-    pub fn last(&self) -> Option<(&Key, &[u8])> {
-        self.last_within(Bound::Unbounded, &self.index, self.base.last())
-    }
-
-    /// The last entry up to `end`, given the index up to there, and the base's last entry.
-    fn last_within<'a>(
-        &'a self,
-        end: Bound<FastKey>,
-        rows: &'a [Row],
-        mut unedited: Option<(&'a Key, &'a [u8])>,
-    ) -> Option<(&'a Key, &'a [u8])> {
-        let open = self.open_within((Bound::Unbounded, end)).rev();
-        let committed = rows.iter().rev().filter_map(|row| self.edit(row));
-        for (key, value) in merge(open, committed, |a, b| order(b, a)) {
-            match (unedited, value) {
-                (Some((later, _)), _) if later > key => break,
-                (_, Some(value)) => return Some((key, value)),
-                (Some((deleted, _)), None) if deleted == key => unedited = self.base.before(key),
-                (_, None) => {}
+    /// As [`Trie::key_before`]. It costs no more behind a long run of committed deletions.
+    pub fn key_before(&self, end: Option<&Key>) -> Option<Key> {
+        let mut found = self.committed_before(end);
+        let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(FastKey(*end)));
+        for (key, value) in self.open_within((Bound::Unbounded, end)).rev() {
+            match (found.cmp(&Some(*key)), value) {
+                (Ordering::Greater, _) => break,
+                (_, Some(_)) => return Some(*key),
+                (Ordering::Equal, None) => found = self.committed_before(Some(key)),
+                (Ordering::Less, None) => {}
             }
         }
-        unedited
+        found
+    }
+
+    /// The same, as of the last commit.
+    fn committed_before(&self, end: Option<&Key>) -> Option<Key> {
+        let rows = end.map_or(self.index.len(), |end| self.rows_before(end));
+        let mut found = self.base.key_before(end);
+        for (at, row) in self.index[..rows].iter().enumerate().rev() {
+            match self.edit(row) {
+                _ if found.map(FastKey) > Some(row.key) => break,
+                _ if rows - at > MAX_PASSED_ROWS => return self.floors()[at],
+                Some((key, Some(_))) => return Some(*key),
+                Some((key, None)) if found == Some(*key) => found = self.base.key_before(Some(key)),
+                _ => {}
+            }
+        }
+        found
+    }
+
+    /// For each row, the greatest key up to its own that has a value. It is worked out in one pass, when
+    /// the first search after a commit or a rebase needs it.
+    fn floors(&self) -> &[Option<Key>] {
+        self.floors.get_or_init(|| {
+            let (mut last_key, mut floor) = (None, None);
+            let next = |row @ &Row { key: FastKey(key), .. }| {
+                if self.edit(row).map_or_else(|| self.base.contains(&key), |it| it.1.is_some()) {
+                    floor = Some(key);
+                } else {
+                    floor = self
+                        .base
+                        .key_before(Some(&key))
+                        .filter(|it| Some(*it) > last_key)
+                        .or(floor);
+                }
+                last_key = Some(key);
+                floor
+            };
+            self.index.iter().map(next).collect()
+        })
     }
 
     /// As [`Trie::iter_from`].
@@ -240,16 +277,16 @@ impl Overlay {
         } else {
             Arc::make_mut(&mut self.indexed).add(changes.iter().map(|it| &it.0));
         }
-        self.index = Arc::new(index);
+        (self.index, self.floors) = (Arc::new(index), Arc::default());
     }
 
     /// Moves onto `base`, which holds all commits up to `height`, and forgets those.
     pub fn rebase(&mut self, base: Trie, height: u64) {
-        self.base = base;
+        (self.base, self.floors) = (base, Arc::default());
         let held = self.commits.partition_point(|commit| commit.height <= height);
         self.dead_rows += self.commits.drain(..held).map(|it| it.values.len()).sum::<usize>();
         self.first = self.first.wrapping_add(held as u32);
-        // Otherwise a search for a neighbour could pass over any number of dead rows.
+        // Otherwise a walk could pass over any number of dead rows.
         if self.dead_rows > 3 * self.commits.iter().map(|it| it.values.len()).sum::<usize>() {
             let live = self.index.iter().filter(|row| self.commit_of(row).is_some());
             (self.index, self.dead_rows) = (Arc::new(live.copied().collect()), 0);
@@ -275,6 +312,7 @@ impl Overlay {
 
     /// None for a dead row.
     fn edit<'a>(&'a self, row: &'a Row) -> Option<Edit<'a>> {
+        READS.set(READS.get() + 1);
         Some((&row.key.0, self.commit_of(row)?.values[row.value as usize].as_deref()))
     }
 }

@@ -7,10 +7,11 @@ use septet_zone::trie::Overlay;
 use super::*;
 
 fn probe(overlay: &Overlay, model: &Model, keys: impl Iterator<Item = Key>) {
-    assert_eq!(overlay.last(), model.last_key_value().map(pair));
+    assert_eq!(overlay.key_before(None).as_ref(), model.keys().next_back());
     for key in keys {
         assert_eq!(overlay.get(&key), model.get(&key).map(AsRef::as_ref));
-        assert_eq!(overlay.before(&key), model.range(..key).next_back().map(pair));
+        let before = model.range(..key).next_back().map(|it| *it.0);
+        assert_eq!(overlay.key_before(Some(&key)), before);
         assert!(overlay.iter_from(&key).eq(model.range(key..).map(pair)));
     }
 }
@@ -40,6 +41,32 @@ fn an_overlay_follows_the_model_however_far_its_base_trails() {
             }
 
             probe(&overlay, &model, changes.into_keys().chain([source.key_near(&model)]));
+        }
+    }
+}
+
+#[test]
+fn a_search_passes_over_runs_of_deletions_that_are_open_committed_or_in_the_base() {
+    for mut source in sources() {
+        let mut model = source.model(600);
+        let all = model.clone();
+        let mut base = Trie::from_sorted(model.clone());
+        let (mut overlay, mut unsigned) = (Overlay::new(base.clone()), VecDeque::new());
+        for height in 0..30 {
+            let (start, length, puts_back) =
+                (source.key_near(&all), source.below(90), height % 4 == 3);
+            let run = all.range(start..).take(length);
+            let changes =
+                Changes::from_iter(run.map(|it| (*it.0, puts_back.then(|| it.1.clone()))));
+            changes.iter().for_each(|(key, value)| overlay.put(*key, value.clone()));
+            apply(&mut model, &changes);
+            probe(&overlay, &model, all.keys().copied().step_by(7));
+            unsigned.push_back(overlay.commit(height));
+            probe(&overlay, &model, all.keys().copied().step_by(7));
+            if height >= 5 {
+                base = base.apply(&unsigned.pop_front().unwrap());
+                overlay.rebase(base.clone(), height - 5);
+            }
         }
     }
 }
