@@ -11,4 +11,4 @@
 **Test.** `an_apex_that_the_import_takes_can_be_changed`, `a_held_name_with_many_hosts_can_be_shrunk_and_released`.
 
 `known_bug_610_it_can_at_level_7_too` shows what remains below level 8.
-`known_bug_610_an_update_can_hold_a_name_whose_many_hosts_are_all_in_use` shows the rest. A hold signs each used host at once, so allowing more would lift the bound on one update's work, on which other registrars' latency rests.
+From level 10 an update can also hold and release a name whose many hosts are in use: see [bug H4](bug-h4-held-glue-and-the-quota.md).

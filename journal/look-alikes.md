@@ -23,7 +23,7 @@ RFC 5155 §7.2.8 allows for it. `look_alikes_and_a_provider_of_900_hosts_...` gi
 They all take them. But `knotd` 3.2 with `zonemd-verify` rejected the ZONEMD of that test's export, which dnspython accepts. The likely cause is that it keeps the records of such a name in two trees.
 
 **What remains.** A back end registers what its customers ask for. One of them can take the hash of a name that is not yet registered, and resolvers that have asked for the look-alike before the hold keep what its servers said until
-its TTL ends. The signatures that a hold costs are charged to nobody.
+its TTL ends. The glue that a hold changes goes through [a queue](bug-h2-holds-of-look-alikes.md).
 
 ## Providers
 

@@ -174,7 +174,7 @@ pub enum Flaw {
     Full,
     #[error("a block whose updates are mostly forged")]
     Forgeries,
-    #[error("a block with updates, since the zone needs all of this site's memory")]
+    #[error("a block with more than deletions, since the zone needs all of this site's memory")]
     OutOfMemory,
     #[error("a block that raises the cluster to another level than that of this release")]
     Level,
@@ -191,18 +191,31 @@ pub struct BlockLimits {
     cost_us: u32,
     /// By the last 16 bytes of the key of its account.
     cost_us_by_signer: BTreeMap<[u64; 2], u32>,
+    is_out_of_memory: bool,
 }
 
 impl BlockLimits {
     /// For an empty block of this date, between near sites.
     pub fn at(time_ms: u64) -> Self {
-        let (updates, cost_us, cost_us_by_signer) = Default::default();
-        Self { capacity: Capacity::LEAST, time_ms, updates, cost_us, cost_us_by_signer }
+        let (updates, cost_us, cost_us_by_signer, is_out_of_memory) = Default::default();
+        Self {
+            capacity: Capacity::LEAST,
+            time_ms,
+            updates,
+            cost_us,
+            cost_us_by_signer,
+            is_out_of_memory,
+        }
     }
 
     /// The same with another capacity.
     pub fn within(self, capacity: Capacity) -> Self {
         Self { capacity, ..self }
+    }
+
+    /// For a site that is out of memory, it takes only updates that [make room](Request::only_deletes).
+    pub fn if_out_of_memory(self, is_out_of_memory: bool) -> Self {
+        Self { is_out_of_memory, ..self }
     }
 
     /// Counts other work of the block's leader.
@@ -222,7 +235,9 @@ impl BlockLimits {
         let (_, words) = update.account_key().as_rchunks();
         let signer = [words[0], words[1]].map(u64::from_le_bytes);
         let signer_cost_us = self.cost_us_by_signer.entry(signer).or_default();
-        if update.is_too_long_lived(self.time_ms) {
+        if self.is_out_of_memory && !update.only_deletes() {
+            Err(Flaw::OutOfMemory)
+        } else if update.is_too_long_lived(self.time_ms) {
             Err(Flaw::TooLongLived)
         } else if *signer_cost_us + update.cost_us() > self.capacity.signer_cost_us {
             Err(Flaw::OverShare)

@@ -75,6 +75,8 @@ pub(crate) const SWITCHES: Key = key(0x72);
 pub(crate) const LEFT_OVERS_UNTIL: Key = key(0x73);
 /// The longest TTL that the zone has ever had, unless it was imported below level 8.
 pub(crate) const LONGEST_TTL: Key = key(0x74);
+/// The hosts whose [held glue is yet to change](crate::glue_queue).
+pub(crate) const GLUE_QUEUE: Key = key(0x76);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
 /// Present once the cluster has had a serial period.

@@ -19,6 +19,7 @@ mod delays;
 mod encoded;
 mod execute;
 mod genesis;
+mod glue_queue;
 pub mod handover;
 pub mod history;
 mod import;

@@ -7,11 +7,12 @@
 //! - the names that an update or an order mentions,
 //! - the glue of the registrations that those lie in,
 //! - the name servers of either, if they lie in a held name,
+//! - the hosts in the [queue of glue](crate::glue_queue),
 //! - the same for each [look-alike](crate::look_alikes) of the hash of any of these,
 //! - in a rollover, the apex and the seal's name.
 
 use crate::{
-    Block, Cluster, State, books, census, legacy,
+    Block, Cluster, State, books, census, glue_queue, legacy,
     operators::{Action, Rrset},
     undelegated::{self, Entry},
     update::Request,
@@ -40,8 +41,8 @@ impl State {
     ) -> Option<Vec<Fact>> {
         self.progress.renewal.whole.then_some(())?;
         let (origin, roster) = (&cluster.origin, &self.affairs.roster);
-        let (books, (mentioned, servers, leaves)) =
-            (Overlay::new(self.books.clone()), Default::default());
+        let (books, (mentioned, leaves)) = (Overlay::new(self.books.clone()), Default::default());
+        let servers = glue_queue::hosts(&books).collect();
         // What is unpacked for it goes with this clone.
         let zone = self.zone.clone();
         let mut reach = Reach { origin, zone: &zone, books, mentioned, servers, leaves };

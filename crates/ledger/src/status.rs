@@ -171,7 +171,7 @@ pub enum Phase {
 }
 
 impl Status {
-    /// Whether the site votes for no update, since the zone needs all of its memory.
+    /// Whether the site votes only for deletions, since the zone needs all of its memory.
     pub fn is_out_of_memory(&self) -> bool {
         self.memory_percent >= 100
     }

@@ -288,10 +288,16 @@ pub(crate) fn rewrite(
     if zone.leaf(name.as_slice()).is_some_and(|leaf| leaf.is_delegation()) {
         set_delegation(books, zone, name, None);
     }
-    hosts.iter().for_each(|host| zone.set_records(host, Vec::new()));
+    let is_delegation = records.iter().any(|record| record.rtype == Rtype::NS);
+    // A host that stays is replaced below, which spares the names above it. Old data may miscount those.
+    let may_stay = !is_delegation && !legacy::names::is_unmended(books);
+    let staying =
+        BTreeSet::from_iter(records.iter().filter(|_| may_stay).map(|it| it.name.as_slice()));
+    let leaving = hosts.iter().filter(|host| !staying.contains(host.as_slice()));
+    leaving.for_each(|host| zone.set_records(host, Vec::new()));
     set_owner(books, name, zone.origin(), None);
     let mut glue = None;
-    if records.iter().any(|record| record.rtype == Rtype::NS) {
+    if is_delegation {
         set_delegation(books, zone, name, Some(Delegation { owner, records }));
     } else {
         records.sort();

@@ -32,6 +32,30 @@ pub enum TooLarge {
     ForUpdates,
 }
 
+/// The limits on one name's records. They are the default, but at earlier levels.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// See [`MAX_RECORDS_BYTES`].
+    pub max_bytes: usize,
+    /// What lets a change pass that ends beyond a limit.
+    pub excuse: Excuse,
+}
+
+/// See [`Limits::excuse`].
+#[derive(Clone, Copy)]
+pub enum Excuse {
+    /// What is beyond its limit does not grow.
+    NoGrowth,
+    /// The bytes do not grow, whatever becomes of the number of records.
+    NoMoreBytes,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { max_bytes: MAX_RECORDS_BYTES, excuse: Excuse::NoGrowth }
+    }
+}
+
 /// Whether a record of this type may be at a zone cut, or else below one.
 pub fn fits_delegation(rtype: Rtype, is_at_cut: bool) -> bool {
     is_address(rtype) || is_at_cut && matches!(rtype, Rtype::NS | Rtype::DS)
@@ -58,11 +82,10 @@ pub fn check_size<'a>(
     is_cut: bool,
     records: impl Iterator<Item = Part<'a>> + Clone,
 ) -> Result<(), TooLarge> {
-    check_change(is_cut, std::iter::empty(), records, MAX_RECORDS_BYTES)
+    check_change(is_cut, std::iter::empty(), records, Limits::default())
 }
 
-/// As [`check_size`], for records that take the place of those `before`. `max_bytes` is
-/// [`MAX_RECORDS_BYTES`], but at earlier levels.
+/// As [`check_size`], for records that take the place of those `before`.
 ///
 /// Rule: what an earlier release has let in beyond a limit can be changed, shrunk and deleted. It
 /// only cannot grow.
@@ -70,7 +93,7 @@ pub fn check_change<'a>(
     is_cut: bool,
     before: impl Iterator<Item = Part<'a>> + Clone,
     after: impl Iterator<Item = Part<'a>> + Clone,
-    max_bytes: usize,
+    Limits { max_bytes, excuse }: Limits,
 ) -> Result<(), TooLarge> {
     let (new, old) = (Size::of(is_cut, after), || Size::of(is_cut, before.clone()));
     if let Some(why) = new.unprovable
@@ -78,7 +101,13 @@ pub fn check_change<'a>(
     {
         return Err(why.into());
     }
-    let fits = (new.bytes <= max_bytes && new.records <= MAX_HOSTS) || new.bytes <= old().bytes;
+    let is_excused = |old: Size| match excuse {
+        Excuse::NoGrowth => {
+            new.bytes <= max_bytes.max(old.bytes) && new.records <= MAX_HOSTS.max(old.records)
+        }
+        Excuse::NoMoreBytes => new.bytes <= old.bytes,
+    };
+    let fits = (new.bytes <= max_bytes && new.records <= MAX_HOSTS) || is_excused(old());
     fits.then_some(()).ok_or(TooLarge::ForUpdates)
 }
 

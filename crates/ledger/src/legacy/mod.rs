@@ -27,6 +27,7 @@ pub(crate) mod outcomes;
 pub(crate) mod raise;
 pub(crate) mod turns;
 pub(crate) mod updates;
+pub(crate) mod work;
 
 use crate::Level;
 use borsh::{

@@ -206,11 +206,9 @@ impl Office<'_> {
     /// Adds a name to the usage of `owner`, or takes it off. It counts even without records.
     fn count(&mut self, name: &Name, owner: Owner, records: &[Record], sign: i64) {
         let least = usize::from(!legacy::orders::has_free_empty_names(self.progress.level));
-        let bytes = held_bytes(
-            name.as_slice(),
-            self.zone.origin().as_slice(),
-            records_bytes(records).max(least),
-        );
+        let (cut, origin) = (name.as_slice(), self.zone.origin().as_slice());
+        let (hosts, bytes) = (records.iter().map(|it| it.name.as_slice()), records_bytes(records));
+        let bytes = held_bytes(self.progress.level, [cut, origin], hosts, bytes.max(least));
         Usage::change(self.books, owner, |usage| usage.growth_bytes += sign * bytes);
     }
 

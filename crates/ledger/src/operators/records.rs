@@ -67,10 +67,9 @@ impl Office<'_> {
         let is_taken = old.is_empty() && look_alikes::collides(self.zone, leaf.as_slice());
         Objection::NotDelegable.unless(!is_taken || new.records.is_empty())?;
         let records = new.in_place_of(&old);
-        let max_bytes =
-            legacy::updates::max_records_bytes(level).unwrap_or(rules::MAX_RECORDS_BYTES);
+        let limits = legacy::work::size_limits(level).unwrap_or_default();
         Objection::TooManyRecords
-            .unless(rules::check_change(is_cut, parts(&old), parts(&records), max_bytes).is_ok())?;
+            .unless(rules::check_change(is_cut, parts(&old), parts(&records), limits).is_ok())?;
         self.check_shape(&new, (&leaf, is_cut), [&old, &records])?;
         let change = Change::between(!old.is_empty(), !records.is_empty());
         let before = self.look_at(&leaf).0;

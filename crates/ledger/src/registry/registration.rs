@@ -4,7 +4,10 @@
 //! delegation](crate::undelegated), whose orphan glue is the part of its glue that others use. So
 //! signing, answers, proofs and transfers need not know of holds.
 
-use crate::undelegated::{self, Entry};
+use crate::{
+    glue_queue,
+    undelegated::{self, Entry},
+};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Delegation, Draft, Name, Owner, Place, Record, Replacement, marks::Holds, trie::Overlay,
@@ -89,9 +92,11 @@ impl Write {
         match after {
             Some(Registration { owner, holds, records }) if holds.any() => {
                 let glue = records.iter().filter(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA));
-                let served =
-                    glue.filter(|it| undelegated::is_served(books, zone, it.name.as_slice()));
-                let served = served.cloned().collect();
+                let is_served = |host| match glue_queue::has(books, host) {
+                    true => zone.leaf(host).is_some_and(|it| !it.is_empty_non_terminal()),
+                    false => undelegated::is_served(books, zone, host),
+                };
+                let served = glue.filter(|it| is_served(it.name.as_slice())).cloned().collect();
                 undelegated::rewrite(books, zone, &name, owner, served);
                 undelegated::set_held(
                     books,

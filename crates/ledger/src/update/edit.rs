@@ -1,6 +1,6 @@
 //! What an update does to one delegation.
 
-use super::{Refusal, records::Records};
+use super::{Refusal, limits::MAX_GLUE, records::Records};
 use domain::base::iana::Rtype;
 use septet_zone::{
     Owner,
@@ -45,6 +45,23 @@ impl Edit<'_> {
     /// Whether the name has NS records, before and after.
     pub fn has_ns(&self) -> [bool; 2] {
         [&*self.before, &self.after].map(|records| !records.rrset(self.cut, Rtype::NS).is_empty())
+    }
+
+    /// How many addresses the name has had.
+    pub fn glue_before(&self) -> usize {
+        self.before.iter().filter(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA)).count()
+    }
+
+    /// Whether it has had more of them than a registrar can give an ordinary delegation.
+    pub fn is_of_provider(&self) -> bool {
+        self.glue_before() > MAX_GLUE
+    }
+
+    /// Whether it only deletes records, and so brings no glue into the zone.
+    pub fn only_shrinks(&self) -> bool {
+        self.holds == self.marks.holds
+            && !self.undelegates
+            && self.after.iter().all(|it| self.before.contains(it))
     }
 
     /// The name servers that it begins or ceases to use.

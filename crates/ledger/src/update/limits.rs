@@ -45,5 +45,9 @@ pub const REWRITE_BURST_BYTES: u64 = 256 * 1024;
 /// An update may take more than that: what one provider's delegation has beyond this.
 pub const ORDINARY_PROVIDER_BYTES: usize = 120_000;
 
+/// It may also take so much for held glue, if that is a provider's or comes with a deletion: two names for
+/// each of the most hosts. So a provider can be held and released, and any one delegation deleted.
+pub const GLUE_OVERDRAFT_BYTES: usize = 2 * septet_zone::undelegated::MAX_HOSTS * HELD_GLUE_BYTES;
+
 /// The rate at which that bucket fills.
 pub const REWRITE_BYTES_PER_MS: u64 = 1024;

@@ -7,7 +7,7 @@ use super::{
     directive::Authority,
     edit::Edit,
     held_bytes, policy, prerequisites,
-    records::to_name,
+    records::{Records, to_name},
     view::View,
     wire::Sections,
 };
@@ -87,11 +87,12 @@ impl Plan {
         // A name that has only an owner takes room too.
         let [was_owned, is_owned] = legacy::updates::owners_that_count(level, edit.undelegates)
             .unwrap_or([edit.is_undelegated, !edit.deletes()]);
-        self.grow(
-            owner_before,
-            -held_bytes(cut, origin, edit.before.bytes().max(was_owned.into())),
-        );
-        self.grow(owner, held_bytes(cut, origin, edit.after.bytes().max(is_owned.into())));
+        let bytes = |records: &Records, is_owned: bool| {
+            let hosts = records.iter().map(|it| it.name);
+            held_bytes(level, [cut, origin], hosts, records.bytes().max(is_owned.into()))
+        };
+        self.grow(owner_before, -bytes(&edit.before, was_owned));
+        self.grow(owner, bytes(&edit.after, is_owned));
         self.net_deletions += edit.net_deletions();
         self.redirections +=
             i64::from(!legacy::updates::overlooks_redirections(level) && edit.redirects());
@@ -124,7 +125,7 @@ fn edits<'a>(
     let edits = changes::edits(update.changes(), sender, zone, mentions)?;
     policy::check(&edits, sender, zone)?;
     edits.iter().for_each(|edit| zone.count_rewriting(edit));
-    zone.count_own_held_glue(&edits, sender.level);
+    zone.count_own_held_glue(&edits);
     zone.count_held_glue(&edits);
     zone.count_new_orphan_glue(&edits);
     Ok(edits)

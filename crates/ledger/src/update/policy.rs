@@ -123,13 +123,12 @@ fn check_counts(edit: &Edit, Authority { level, role, .. }: Authority) -> Result
         records().count() <= limit || records().all(|record| edit.before.contains(record))
     };
     let addresses = [Rtype::A, Rtype::AAAA];
-    let had = edit.before.iter().filter(|it| addresses.contains(&it.rtype)).count();
     // Only its size limits a provider's delegation. Large ones slow down their neighbours' updates and
     // their users' referrals, so no registrar can make one by itself.
-    let is_provider = (had > MAX_GLUE || role == Role::Backend)
+    let is_provider = (edit.is_of_provider() || role == Role::Backend)
         && edit.has_ns()[1]
         && !legacy::updates::has_no_providers(level);
-    let max_glue = if is_provider { usize::MAX } else { MAX_GLUE.max(had) };
+    let max_glue = if is_provider { usize::MAX } else { MAX_GLUE.max(edit.glue_before()) };
     let max_glue = legacy::updates::max_glue(level).unwrap_or(max_glue);
     Refusal::TooManyNs.unless(fits(&[Rtype::NS], MAX_NS))?;
     Refusal::TooManyDs.unless(fits(&[Rtype::DS], MAX_DS))?;
@@ -144,8 +143,8 @@ fn check_size(edit: &Edit, level: Level) -> Result<(), Refusal> {
     let grows = |it: &[Record]| it.len() > edit.before.rrset(it[0].name, it[0].rtype).len();
     let is_loadable = |it: &[Record]| it.len() <= loadable::MAX_RRSET_RECORDS || !grows(it);
     Refusal::TooMuchGlue.unless(edit.after.rrsets().all(is_loadable))?;
-    let max_bytes = legacy::updates::max_records_bytes(level).unwrap_or(rules::MAX_RECORDS_BYTES);
-    rules::check_change(true, parts(&edit.before), parts(&edit.after), max_bytes)
+    let limits = legacy::work::size_limits(level).unwrap_or_default();
+    rules::check_change(true, parts(&edit.before), parts(&edit.after), limits)
         .or(Err(Refusal::Unprovable))
 }
 

@@ -52,6 +52,7 @@ struct Parsed {
     cost_us: u32,
     labels: usize,
     edns_version: u8,
+    only_deletes: bool,
 }
 
 static ID: Purpose = Purpose::new("septet 1 update");
@@ -67,8 +68,12 @@ impl Parsed {
         Refusal::Malformed.unless(ztype == Rtype::SOA)?;
         let records = usize::from(counts.prcount()) + usize::from(counts.upcount());
         let records_start = reader.pos();
-        for _ in 0..records {
-            Fields::after_name(&mut reader)?;
+        let mut only_deletes = counts.upcount() > 0;
+        for index in 0..records {
+            let Fields { class, rtype, .. } = Fields::after_name(&mut reader)?;
+            // To delete a TXT record is a directive, such as a release.
+            only_deletes &=
+                index < counts.prcount().into() || class != Class::IN && rtype != Rtype::TXT;
         }
         let (sig_start, edns_version) = find_sig(&mut reader, counts.adcount())?;
 
@@ -79,7 +84,17 @@ impl Parsed {
         let sig0 = Sig0::parse(record)?;
         let (cost_us, labels) = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
         let (body_bytes, id, account_key) = (body.len(), UpdateId([0; 32]), Key::default());
-        Ok(Self { body_bytes, bytes, sig0, id, account_key, cost_us, labels, edns_version })
+        Ok(Self {
+            body_bytes,
+            bytes,
+            sig0,
+            id,
+            account_key,
+            cost_us,
+            labels,
+            edns_version,
+            only_deletes,
+        })
     }
 
     fn covered(&self) -> Vec<u8> {
@@ -133,6 +148,11 @@ impl Request {
     /// What it can add to its registrar's quota at most.
     pub fn most_growth_bytes(&self) -> i64 {
         allowance::most_growth_bytes(self.0.bytes.len(), self.0.labels)
+    }
+
+    /// Whether all its changes are deletions, so that it cannot make the zone larger.
+    pub fn only_deletes(&self) -> bool {
+        self.0.only_deletes
     }
 
     /// The whole message, as it was received.

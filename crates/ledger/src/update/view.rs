@@ -5,13 +5,15 @@
 //! however often compression repeats them. All names here are in wire form and lower case.
 
 use super::{
-    allowance::{excess_bytes, glue_leaves},
+    allowance::{excess_bytes, glue_leaves, held_host_bytes},
     edit::Edit,
-    limits::{HELD_GLUE_BYTES, ORDINARY_PROVIDER_BYTES, UNCHANGED_HELD_GLUE_BYTES},
+    limits::{
+        GLUE_OVERDRAFT_BYTES, HELD_GLUE_BYTES, ORDINARY_PROVIDER_BYTES, UNCHANGED_HELD_GLUE_BYTES,
+    },
     records::Records,
 };
 use crate::{
-    Level, census, legacy,
+    Level, census, glue_queue, legacy,
     undelegated::{self, Entry},
 };
 use septet_zone::{
@@ -26,9 +28,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
-
-/// Searching so many bytes of a delegation counts as rewriting one.
-const SEARCHED_BYTES_PER_BYTE: usize = 16;
 
 /// Whose a name is.
 #[derive(Clone, Copy)]
@@ -77,9 +76,12 @@ pub(super) struct View<'a> {
     /// What the update may still read and write beyond the ordinary size of each delegation. Once it is
     /// negative the zone is read no more, and looks empty: the caller must then refuse the update.
     pub rewrite_bytes: i64,
-    /// What has been added to that for the first [provider](ORDINARY_PROVIDER_BYTES) that needed it.
+    /// What has been added to that for the first [provider](ORDINARY_PROVIDER_BYTES) that needed it, and for glue.
     pub overdraft_bytes: i64,
     may_overdraw: bool,
+    /// What is left of [`GLUE_OVERDRAFT_BYTES`].
+    glue_overdraft_bytes: usize,
+    level: Level,
 }
 
 impl<'a> View<'a> {
@@ -92,6 +94,9 @@ impl<'a> View<'a> {
             rewrite_bytes,
             overdraft_bytes: 0,
             may_overdraw,
+            glue_overdraft_bytes: legacy::work::glue_overdraft_bytes(level)
+                .unwrap_or(GLUE_OVERDRAFT_BYTES),
+            level,
         }
     }
 
@@ -149,23 +154,34 @@ impl<'a> View<'a> {
     }
 
     /// Counts the glue of those `edits` whose names are held, before or after.
-    pub fn count_own_held_glue(&mut self, edits: &[Edit], level: Level) {
+    pub fn count_own_held_glue(&mut self, edits: &[Edit]) {
         let servers =
             LazyCell::new(|| BTreeSet::from_iter(edits.iter().flat_map(Edit::changed_servers)));
         for edit in edits.iter().filter(|it| it.marks.holds.any() || it.holds.any()) {
             let sides = [(&*edit.before, edit.marks.holds), (&edit.after, edit.holds)];
             let held = sides.iter().filter(|(_, holds)| holds.any()).flat_map(|it| it.0.iter());
             let (mut hosts, mut bytes) = (BTreeSet::from_iter(held.map(|it| it.name)), 0);
-            if !legacy::updates::rewrites_all_held_glue(level) {
+            if !legacy::updates::rewrites_all_held_glue(self.level) {
                 hosts.retain(|it| {
-                    servers.contains(it) || undelegated::is_served(self.books, self.draft, it)
+                    servers.contains(it)
+                        || undelegated::is_served(self.books, self.draft, it)
+                        || glue_queue::has(self.books, it)
                 });
                 bytes = glue_leaves(edit.cut, hosts.iter().copied()) * UNCHANGED_HELD_GLUE_BYTES;
                 hosts.retain(|host| edit.changes_held_host(host));
             }
-            self.rewrite_bytes -=
-                bytes.max(glue_leaves(edit.cut, hosts.into_iter()) * HELD_GLUE_BYTES) as i64;
+            let changed_bytes = glue_leaves(edit.cut, hosts.into_iter()) * HELD_GLUE_BYTES;
+            self.take_for_glue(edit, bytes.max(changed_bytes));
         }
+    }
+
+    /// The overdraft covers only these `bytes`, so an allowance that was negative stays so.
+    fn take_for_glue(&mut self, edit: &Edit, bytes: usize) {
+        let may_overdraw = edit.is_of_provider() || edit.only_shrinks();
+        let overdrawn = if may_overdraw { bytes.min(self.glue_overdraft_bytes) } else { 0 };
+        self.glue_overdraft_bytes -= overdrawn;
+        self.overdraft_bytes += overdrawn as i64;
+        self.rewrite_bytes -= (bytes - overdrawn) as i64;
     }
 
     /// Counts the glue that `edits` turn into orphan glue, or add to it. It costs as much as a held name's.
@@ -173,8 +189,10 @@ impl<'a> View<'a> {
         for edit in edits.iter().filter(|it| it.undelegates) {
             let new =
                 edit.after.iter().filter(|it| !edit.is_undelegated || !edit.before.contains(it));
-            self.rewrite_bytes -=
-                (glue_leaves(edit.cut, new.map(|it| it.name)) * HELD_GLUE_BYTES) as i64;
+            self.take_for_glue(
+                edit,
+                glue_leaves(edit.cut, new.map(|it| it.name)) * HELD_GLUE_BYTES,
+            );
         }
     }
 
@@ -194,8 +212,7 @@ impl<'a> View<'a> {
                     && let Some(held) =
                         undelegated::held_above(self.books, host, self.draft.origin())
                 {
-                    let bytes = below(host, origin).count() * HELD_GLUE_BYTES;
-                    self.rewrite_bytes -= (bytes + held.len() / SEARCHED_BYTES_PER_BYTE) as i64;
+                    self.take_for_glue(edit, held_host_bytes(host, origin, held));
                 }
             }
         }

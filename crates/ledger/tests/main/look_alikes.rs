@@ -17,11 +17,11 @@ use septet_zone::{Fact, names, nsec3};
 const PLUMBER: &str = "thebestplumbersinsanfranciscoinc";
 const BACKEND: usize = 3;
 
-fn hash_of(label: &str) -> [u8; 20] {
+pub fn hash_of(label: &str) -> [u8; 20] {
     nsec3::hash(name(&format!("{label}.quill.")).as_slice())
 }
 
-fn look_alike(label: &str) -> String {
+pub fn look_alike(label: &str) -> String {
     String::from_utf8(nsec3::label(&hash_of(label))[1..].into()).unwrap()
 }
 
@@ -147,6 +147,33 @@ fn a_hold_keeps_used_glue_and_leads_to_further_holds_which_an_outage_doubts() {
     for label in [&first, &second, &format!("ns.{first}")] {
         assert!(reach.contains(&Fact::Records(hash_of(label))), "{label}");
     }
+}
+
+/// 40 used hosts of 60 labels take five times the allowance.
+#[test]
+fn the_glue_of_a_costly_hold_follows_within_seconds_and_an_outage_doubts_it() {
+    let cut = look_alike("ink");
+    let hosts = Vec::from_iter((0..40).map(|k| format!("{}h{k}.{cut}", "a.".repeat(58))));
+    let lines = hosts.iter().enumerate().map(|(k, it)| format!("{it} A 192.0.2.1\nu{k} NS {it}\n"));
+    let text = format!("{cut} NS a.\n{}", String::from_iter(lines));
+    let served = |it: &Registry| hosts.iter().filter(|host| exists(&it.log, host)).count();
+    let [mut old, mut it] = [Level::V9, Level::NEWEST].map(|level| Registry::of(level, &text));
+    for it in [&mut old, &mut it] {
+        it.send(2, "add ink~ 60 NS a.").unwrap();
+        assert!(is_delegated(it, "ink") && !is_delegated(it, &cut));
+    }
+    assert_eq!([served(&old), served(&it)], [40, 9]);
+
+    let reach = it.log.state().reach_of(&it.log.cluster, []).unwrap();
+    let doubted = hosts.iter().filter(|host| reach.contains(&Fact::Records(hash_of(host))));
+    assert_eq!(doubted.count(), 31);
+    // Neither an order nor the name's registrar can have the rest written for nothing.
+    it.order(Verb::Move { to: Some("r2".into()) }, &[&cut]).unwrap();
+    it.send(2, &format!("add {cut}~ 60 NS b.")).unwrap();
+    assert!(served(&it) < 13);
+    (0..4).for_each(|_| drop(it.log.idle(300)));
+    assert_eq!(served(&it), 40);
+    assert_eq!(it.log.state().reach_of(&it.log.cluster, []), Some(Vec::new()));
 }
 
 #[test]

@@ -86,7 +86,7 @@ impl Registry {
     }
 }
 
-fn for_names(verb: Verb, labels: &[&str]) -> Action {
+pub fn for_names(verb: Verb, labels: &[&str]) -> Action {
     Action::ForNames { verb, names: labels.iter().map(|label| format!("{label}.quill.")).collect() }
 }
 

@@ -182,12 +182,62 @@ fn the_largest_provider_can_be_changed_and_its_registrar_pays_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "TooMuchRewriting")]
-fn known_bug_610_an_update_can_hold_a_name_whose_many_hosts_are_all_in_use() {
-    let hosts =
-        String::from_iter((0..600).map(|k| format!("h{k}.d A 192.0.2.1\nu{k} NS h{k}.d\n")));
-    let mut it = Registry::of(Level::NEWEST, &format!("d NS a.\n{hosts}"));
-    assert_eq!(it.send(1, "hold d~"), Ok(()));
+fn an_update_can_hold_release_and_delete_a_provider_whose_hosts_are_all_in_use() {
+    let users = String::from_iter((0..900).map(|k| format!("u{k} NS host-{k}.ns.d\n")));
+    let text = provider(900) + &users;
+    assert_eq!(Registry::of(Level::V9, &text).send(1, "hold d~"), Err(Refusal::TooMuchRewriting));
+    let mut it = Registry::of(Level::NEWEST, &text);
+    let delete = |hosts: std::ops::Range<usize>| {
+        String::from_iter(hosts.map(|k| format!("delete host-{k}.ns.d~\n")))
+    };
+    let steps =
+        ["hold d~", "release d~", "hold d~", &delete(0..550), &(delete(550..900) + "delete d~")];
+    for lines in steps {
+        assert_eq!(it.send(1, lines), Ok(()), "{}", &lines[..7]);
+        if lines == "hold d~" {
+            let next = it.sign(1, "add other~ 60 NS a.");
+            crate::execution::run(&mut it.log, &[&next]);
+            assert_eq!(crate::execution::outcome(&it.log, &next), None, "it pays in time");
+        }
+        it.log.idle(1_000);
+    }
+    assert!(!crate::execution::exists(&it.log, "d"));
+}
+
+#[test]
+fn a_delegation_can_be_deleted_however_much_held_glue_goes_with_it() {
+    let hosts = Vec::from_iter((0..26).map(|k| format!("{}h{k}.d", "a.".repeat(100))));
+    let lines =
+        hosts.iter().zip(0..).map(|(it, k)| format!("{it} A 192.0.2.1\nu{} NS {it}\n", k % 2));
+    let text = format!("d NS a.\n{}", String::from_iter(lines));
+    let all = String::from_iter(hosts.iter().map(|it| format!("delete {it}~\n")));
+    for (level, outcome) in [(Level::V9, Err(Refusal::TooMuchRewriting)), (Level::NEWEST, Ok(()))] {
+        let mut it = Registry::of(level, &text);
+        it.order(Verb::Hold, &["d"]).unwrap();
+        assert_eq!(it.send(1, "delete u0~"), outcome);
+        it.log.idle(1_000);
+        assert_eq!(it.send(1, &all), outcome);
+    }
+}
+
+#[test]
+fn a_provider_cannot_pass_its_number_of_records_by_giving_up_bytes() {
+    let long = format!("{}.d", "x".repeat(60));
+    let text = format!("{}{long} A 192.0.2.1\n", provider(1_365));
+    let swap = |count| {
+        let new = (1..=count).map(|n| format!("\nadd n.d~ 60 A 192.0.2.{n}"));
+        format!("delete {long}~{}", String::from_iter(new))
+    };
+    let mut it = Registry::of(Level::NEWEST, &text);
+    assert_eq!(it.send(1, &swap(2)), Err(Refusal::Unprovable));
+    it.log.idle(1_000);
+    assert_eq!(it.send(1, &swap(1)), Ok(()));
+
+    let mut old = Registry::of(Level::V9, &text);
+    assert_eq!(old.send(1, &swap(3)), Ok(()));
+    raise(&mut old.log);
+    old.log.idle(1_000);
+    assert_eq!(old.send(1, "delete n.d~ A 192.0.2.1"), Ok(()));
 }
 
 #[test]

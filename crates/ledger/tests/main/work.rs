@@ -4,13 +4,16 @@
 //! Each scene is drawn from a seed. Its blocks are executed on a packed zone, and none of them is signed
 //! meanwhile, as behind a backlog.
 
-use crate::{execution::name, registry::Registry};
+use crate::{
+    look_alikes::{hash_of, look_alike},
+    registry::{Registry, for_names},
+};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Rng};
 use septet_alloc::Counting;
-use septet_ledger::{Block, Finalized, Ledger, Level, State};
+use septet_ledger::{Block, Finalized, Ledger, Level, State, operators::Verb};
 use septet_zone::{
-    Trie, nsec3,
-    trie::{Key, Overlay, Prefix, Segment},
+    Owner, Trie,
+    trie::{Overlay, Prefix, Segment},
 };
 
 #[global_allocator]
@@ -78,10 +81,6 @@ fn check(scene: fn(&mut Rng, usize) -> Scene) {
     }
 }
 
-fn hash_of(label: &str) -> Key {
-    nsec3::hash(name(&format!("{label}.quill.")).as_slice())
-}
-
 fn labels(rng: &mut Rng) -> impl Iterator<Item = String> + use<> {
     let stem: u32 = rng.random();
     (0..).map(move |number| format!("n{stem}-{number}"))
@@ -125,4 +124,90 @@ fn names_that_come_and_go_behind_a_large_provider() {
         let blocks = ["add #~ 60 NS a.", "delete #~"].map(|lines| block(&it, 2, lines, &new));
         (it, blocks.into())
     });
+}
+
+/// So many hosts below `cut`, each of 30 to 50 labels.
+fn deep_hosts(rng: &mut Rng, cut: &str, count: usize) -> Vec<String> {
+    let above = "a.".repeat(rng.random_range(30..50));
+    (0..count).map(|k| format!("{above}h{k}.{cut}")).collect()
+}
+
+/// The delegation `cut`, and for each of its `hosts` another that uses it.
+fn with_users(cut: &str, hosts: &[String]) -> String {
+    let lines = |(k, host)| format!("{host} A 192.0.2.1\nu{k}-{cut} NS {host}\n");
+    format!("{cut} NS a.\n{}", String::from_iter(hosts.iter().enumerate().map(lines)))
+}
+
+#[test]
+fn names_whose_look_alikes_have_deep_hosts_that_others_use() {
+    check(|rng, size| {
+        let new = Vec::from_iter(labels(rng).take(2 * size));
+        let cuts = new.iter().map(|label| look_alike(label));
+        let text = String::from_iter(
+            cuts.map(|cut| with_users(&cut, &deep_hosts(&mut rng.clone(), &cut, 52))),
+        );
+        let it = Registry::of(Level::NEWEST, &text);
+        let blocks = vec![block(&it, 2, "add #~ 60 NS a.", &new), Block::default()];
+        (it, blocks)
+    });
+}
+
+#[test]
+fn names_whose_look_alikes_are_the_last_users_of_deep_held_glue() {
+    check(|rng, size| {
+        let (new, hosts) =
+            (Vec::from_iter(labels(rng).take(size)), deep_hosts(rng, "p", 10 * size));
+        let lines = |(host, label): (_, &String)| {
+            format!("{host} A 192.0.2.1\n{} NS {host}\n", look_alike(label))
+        };
+        let text = String::from_iter(hosts.iter().zip(new.iter().cycle()).map(lines));
+        let mut it = Registry::of(Level::NEWEST, &format!("p NS a.\n{text}"));
+        it.order(Verb::Hold, &["p"]).unwrap();
+        let blocks = vec![block(&it, 2, "add #~ 60 NS a.", &new)];
+        (it, blocks)
+    });
+}
+
+#[test]
+fn moving_a_held_name_reads_its_hosts_and_not_the_names_above_them() {
+    let hosts = deep_hosts(&mut Rng::seed_from_u64(1), "p", 52);
+    let mut it = Registry::of(Level::NEWEST, &with_users("p", &hosts));
+    it.order(Verb::Hold, &["p"]).unwrap();
+    let order = it.log.mandate(for_names(Verb::Move { to: Some("r2".into()) }, &["p"]));
+    let work = work_of((it, vec![Block { mandates: vec![order], ..Block::default() }]))[0];
+    assert!((hosts.len()..20 * hosts.len()).contains(&(work.reads as usize)), "{work:?}");
+}
+
+/// Level 9 shows what the test would catch.
+#[test]
+fn a_quota_counts_what_the_state_gains_and_gives_it_back() {
+    for (seed, level) in
+        [(0, Level::V9), (0, Level::NEWEST), (1, Level::NEWEST), (2, Level::NEWEST)]
+    {
+        let (rng, mut it) = (&mut Rng::seed_from_u64(seed), Registry::of(level, ""));
+        let sizes = |it: &Registry| {
+            let state = it.log.state();
+            let bytes = state.zone.size_bytes() + state.books.size_bytes();
+            [bytes as i64, state.usage(Owner(1)).growth_bytes + state.usage(Owner(2)).growth_bytes]
+        };
+        let (before, count) = (sizes(&it), rng.random_range(10..30));
+        let hosts = deep_hosts(rng, "p", count);
+        let for_hosts =
+            |line: &str| String::from_iter(hosts.iter().map(|it| line.replace('#', it)));
+        it.send(1, &(for_hosts("add #~ 60 A 192.0.2.1\n") + "add p~ 60 NS a.\nhold p~")).unwrap();
+        let for_users = |it: &mut Registry, line: &str| {
+            for (k, host) in hosts.iter().enumerate() {
+                it.log.idle(100);
+                it.send(2, &line.replace('#', &k.to_string()).replace('*', host)).unwrap();
+            }
+        };
+        for_users(&mut it, "add u#~ 60 NS *~");
+        let [gained, counted] = [0, 1].map(|at| sizes(&it)[at] - before[at]);
+        let is_counted = (counted / 2..=counted).contains(&gained);
+        assert_eq!(is_counted, level > Level::V9, "seed {seed}: {gained} for {counted}");
+
+        for_users(&mut it, "delete u#~");
+        it.send(1, &(for_hosts("delete #~\n") + "delete p~")).unwrap();
+        assert_eq!(sizes(&it)[1], before[1]);
+    }
 }

@@ -214,7 +214,7 @@ impl Mempool {
         let Some(exposed) = exposed.filter(|_| self.disk_fault.get().is_none()) else {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
         };
-        let obstacle = self.is_out_of_memory().then_some(Unknown::OutOfMemory);
+        let is_out_of_memory = self.is_out_of_memory();
         let new = updates.iter().zip(&known).filter(|(_, known)| known.is_none());
         let origin = &self.node.cluster.origin;
         let mut parsed =
@@ -224,6 +224,8 @@ impl Mempool {
                 known.as_ref().map(|it| Ok(it.request().clone())).or_else(|| parsed.next());
             let request =
                 request.expect("each new one has one").map_err(|refusal| Ok(Err(refusal)))?;
+            let obstacle =
+                (is_out_of_memory && !request.only_deletes()).then_some(Unknown::OutOfMemory);
             self.screen((request, known), &mut update.waiter, exposed, obstacle)
         };
         let screened: Vec<_> = updates.iter_mut().zip(known).map(screen).collect();

@@ -71,15 +71,13 @@ impl Mempool {
         block.mandates.splice(..0, mandates);
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = self.dates.date_to_propose(parent_time_ms, &block.mandates);
-        if !self.is_out_of_memory() {
-            let (limits, capacity) =
-                (BlockLimits::at(time_ms).beside(block.batch_cost_us()), self.capacity());
-            let room_us = capacity.unsealed_us.saturating_sub(own_us);
-            block.updates = self.pool.with(|pool| {
-                let own = pool.own_capacity(capacity, block.batch_cost_us());
-                pool.choose(proposed, signers, limits.within(own), room_us)
-            });
-        }
+        let capacity = self.capacity();
+        let limits = self.limits_at(time_ms).beside(block.batch_cost_us());
+        let room_us = capacity.unsealed_us.saturating_sub(own_us);
+        block.updates = self.pool.with(|pool| {
+            let own = pool.own_capacity(capacity, block.batch_cost_us());
+            pool.choose(proposed, signers, limits.within(own), room_us)
+        });
         self.add_raise(block, proposed);
         arrivals
     }
@@ -90,14 +88,11 @@ impl Mempool {
     }
 
     fn limits_at(&self, time_ms: u64) -> BlockLimits {
-        BlockLimits::at(time_ms).within(self.capacity())
+        BlockLimits::at(time_ms).within(self.capacity()).if_out_of_memory(self.is_out_of_memory())
     }
 
     /// Whether a voter may accept the updates of a block. The error is for the log file.
     pub fn check(&self, held: &Held, rng: impl Rng) -> Result<(), Flaw> {
-        if !held.block.updates.is_empty() && self.is_out_of_memory() {
-            return Err(Flaw::OutOfMemory);
-        }
         // A later release would execute a raise to its own level, and this one would not.
         if held.block.raise().is_some_and(|level| level != Level::NEWEST) {
             return Err(Flaw::Level);
@@ -204,7 +199,7 @@ impl Pool {
                     in_flight.add(pending.owner, request.cost_us());
                     chosen.push(request.bytes().clone());
                 }
-                Err(Flaw::TooLongLived) => {}
+                Err(Flaw::TooLongLived | Flaw::OutOfMemory) => {}
                 // A registrar's updates stay in their order.
                 Err(_) => walk.skip_registrar(),
             }

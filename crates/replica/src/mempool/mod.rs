@@ -126,7 +126,7 @@ impl Mempool {
         }
     }
 
-    /// Once the state needs so much memory, the replica has no part in ordering updates.
+    /// Once the state needs so much memory, the replica has a part in ordering only deletions.
     pub fn limit_state(&self, bytes: u64) {
         self.max_state_bytes.get_or_init(|| bytes.max(1));
     }
@@ -137,7 +137,7 @@ impl Mempool {
         both.map_or(0, |(max, it)| 100 * peak_memory_bytes(it.state()) / max)
     }
 
-    /// Rule: a replica at its limit votes for no update. So once f + 1 are, no leader gets one in.
+    /// Rule: a replica at its limit votes for no update that adds anything. So once f + 1 are, no leader gets one in.
     fn is_out_of_memory(&self) -> bool {
         self.state_percent() >= 100
     }
@@ -419,7 +419,7 @@ impl Mempool {
         futures::join!(self.tick(ctx, outbox), self.settle_large_versions());
     }
 
-    /// A replica that is catching up, or would vote for no update, holds the chair to none.
+    /// A replica that is catching up, or would vote only for deletions, holds the chair to none.
     fn oversee(&self, outbox: &Outbox<Gossip>, signers: Signers) {
         let has_batches = self.chain.head.with(|head| head.progress.renewal.wants_batches());
         let is_excused = has_batches || self.is_out_of_memory() || self.chain.is_catching_up();

@@ -21,7 +21,9 @@ pub fn limit(replica: Arc<Replica>, memory_bytes: u64) -> impl Future<Output = (
         let mut told = None;
         loop {
             let finding = match replica.mempool.state_percent() {
-                100.. => Some("the zone needs all of memory_mb, so this site takes no updates"),
+                100.. => Some(
+                    "the zone needs all of memory_mb, so this site takes no updates but deletions",
+                ),
                 WARNING_PERCENT.. => {
                     Some("the zone needs most of memory_mb, and updates will stop")
                 }

@@ -371,6 +371,18 @@ fn sites_whose_zone_has_reached_their_memory_take_no_updates_say_why_and_go_on_a
 }
 
 #[test]
+fn sites_whose_zone_has_reached_their_memory_take_deletions_that_add_nothing() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = up_short_of_memory(&machine, &ports, 4);
+    let swap = "update delete d2.quill.\nupdate add new.quill. 3600 NS ns.example.\nsend\n";
+    assert_ne!(machine.update("c", "r1", "--timeout 3s", swap).code, Some(0));
+    let deletion = machine.update("c", "r1", "", "update delete d1.quill.\nsend\n");
+    assert_eq!(deletion.code, Some(0), "{deletion:?}");
+    wait_for_answer("127.0.0.1", ports.base + 1, "d1.quill. NS", "NXDOMAIN");
+    wait_for_answer("127.0.0.1", ports.base + 1, "new.quill. NS", "NXDOMAIN");
+}
+
+#[test]
 fn a_replica_has_bounds_on_its_memory_threads_files_and_log() {
     let (ports, machine) = (Ports::claim(), Machine::new());
     let _up = machine.up(&format!("--dir c --sites 4 --port {}", ports.base));

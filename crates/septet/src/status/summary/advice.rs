@@ -109,7 +109,10 @@ impl Row {
                 format!("is not serving yet ({state}): wait, and read its site.log if this lasts")
             }
             _ if self.is_out_of_memory => {
-                format!("votes for no update, since it {}", advice_on(ProblemKind::ShortOfMemory))
+                format!(
+                    "votes for no update but deletions, since it {}",
+                    advice_on(ProblemKind::ShortOfMemory)
+                )
             }
             _ if self.is_faulty => "is not heard by its peers: check its peer ports".into(),
             _ if !self.caught_lying_by.is_empty() => {

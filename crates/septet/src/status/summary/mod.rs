@@ -95,7 +95,7 @@ pub struct Row {
     /// How it rules out that its machine was paused.
     pub clock: Option<septet_ledger::ClockStatus>,
     pub cannot_vote: Option<CannotVote>,
-    /// The zone needs all of its `memory_mb`, so it votes for no update.
+    /// The zone needs all of its `memory_mb`, so it votes only for deletions.
     pub is_out_of_memory: bool,
     pub problems: Vec<Problem>,
     #[serde(flatten)]
