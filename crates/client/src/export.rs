@@ -6,7 +6,7 @@
 use crate::{Cluster, ReplicaEntry, current::Present, http, status};
 use borsh::BorshDeserialize;
 use rayon::prelude::*;
-use septet_ledger::{Account, PausesProof, Rights, RightsProof, SealedPauses, undelegated};
+use septet_ledger::{Account, Level, PausesProof, Rights, RightsProof, SealedPauses, undelegated};
 use septet_zone::{
     Leaf, Name, Owner, Revision, Seal, Snapshot, ZoneKey,
     key::DnskeyError,
@@ -67,7 +67,7 @@ pub struct Fetched {
     /// The same for the names that are held, locked or reserved.
     pub marked: Vec<Marked>,
     /// With [`Wanted::owners`], the registrars in the order of their admission, and their rights.
-    /// Sites of release 0.2.0 and earlier do not send those.
+    /// Sites of earlier releases do not send those.
     pub keys: Option<(Vec<Account>, Rights)>,
 }
 
@@ -327,6 +327,7 @@ impl Fetcher<'_> {
         } else if !seal.claim.whole {
             return Err(Failure::NotWhole);
         }
+        let level = history.as_ref().and_then(PausesProof::level);
         let history = history.and_then(|it| it.verify(self.origin, &self.key));
         let history = history.filter(|it| it.seal.claim == seal.claim);
         let both = self.present.zip(history.as_ref());
@@ -358,8 +359,9 @@ impl Fetcher<'_> {
             undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
             marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
             body.set_limit(MAX_ACCOUNTS_BYTES);
-            // Rule: a zone with a salt is at level 9, which no site of an earlier release can serve.
-            if zone.salt().is_some() || !body.fill_buf()?.is_empty() {
+            // Rule: only a version that an earlier release can serve may come without the rights.
+            let is_old = history.as_ref().and(level).is_some_and(|it| it < Level::V10);
+            if !(is_old || zone.salt().is_none()) || !body.fill_buf()?.is_empty() {
                 let proof = RightsProof::deserialize_reader(&mut body)?;
                 keys = Some(proven_keys(&accounts, &proof, &books).ok_or(Failure::NoRights)?);
             }

@@ -403,20 +403,22 @@ fn neither_the_proof_of_held_names_nor_an_account_can_be_left_out() {
 
 #[test]
 fn only_a_site_of_an_earlier_release_can_leave_out_the_rights_and_none_can_forge_them() {
-    let has_rights = |salt, proof_of: Option<&Trie>| {
-        let version = Sealed { salt, ..Sealed::at(5) };
+    let has_rights = |version: Sealed, proof_of: Option<&Trie>| {
         let proof = proof_of.map(|it| borsh::to_vec(&septet_ledger::RightsProof::of(it)).unwrap());
         let image = [version.image(), proof.unwrap_or_default()].concat();
         let sites = [1, 2, 3, 4].map(|id| serving(id, version, image.clone()));
         let fetched = fetch(&cluster(sites), Wanted { owners: true, at_once: false }, |_| {});
         fetched.ok().map(|it| it.keys.is_some())
     };
-    let (books, other) =
-        (Sealed::at(5).books(), Sealed { pause_ms: 9_999, ..Sealed::at(5) }.books());
-    let proofs = [Some(&books), Some(&other), None];
-    assert_eq!(proofs.map(|it| has_rights(None, it)), [Some(true), None, Some(false)]);
     let salt = Some(septet_zone::Salt([7; 32]));
-    assert_eq!(proofs.map(|it| has_rights(salt, it)), [Some(true), None, None]);
+    for (level, salt, without_proof) in
+        [(Level::V8, None, Some(false)), (Level::V9, salt, Some(false)), (Level::V10, salt, None)]
+    {
+        let version = Sealed { level, salt, ..Sealed::at(5) };
+        let (books, other) = (version.books(), Sealed { pause_ms: 9_999, ..version }.books());
+        let found = [Some(&books), Some(&other), None].map(|it| has_rights(version, it));
+        assert_eq!(found, [Some(true), None, without_proof], "level {level}");
+    }
 }
 
 /// Bug 634. The site's first replica is replaced while it waits.

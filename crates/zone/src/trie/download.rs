@@ -130,7 +130,7 @@ impl Download {
         mut reader: impl Read,
         is_trusted: impl FnOnce(&Hash) -> bool,
     ) -> Result<Trie, DownloadError> {
-        let (salt, rows) = image::read_table::<MAX_ROWS>(&mut reader)?;
+        let (form, rows) = image::read_table::<MAX_ROWS>(&mut reader)?;
         let mut rest = rows.as_slice();
         let root = add_up(Prefix::ALL, &mut rest, &mut |_| {}).filter(|_| rest.is_empty());
         if !root.as_ref().is_some_and(is_trusted) {
@@ -140,9 +140,9 @@ impl Download {
             self.held = self.held.graft(Trie::default().subtree(empty));
         });
         let mut keep = self.keep.take();
-        let outcome = image::read_chunks(&mut reader, &rows, salt, keep.as_mut(), |part, bytes| {
+        let outcome = image::read_chunks(&mut reader, &rows, form, keep.as_mut(), |part, bytes| {
             // Only a sound chunk shows that the salt is genuine.
-            self.held = self.held.with_salt(salt);
+            self.held = self.held.with_salt(form.salt);
             self.hold(part);
             self.received_bytes += bytes as u64;
         });

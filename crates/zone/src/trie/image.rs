@@ -1,10 +1,10 @@
 //! A whole trie as a stream of bytes, for a disk or an export.
 //!
 //! ```text
-//! "septtrie"  format: u32  in format 2, the salt: 32 bytes  rows: u32
+//! "septtrie"  format: u32  from format 2 on, the salt: 32 bytes  rows: u32
 //! for each chunk:  prefix: 21 bytes  hash: 32 bytes  length: u64
 //! BLAKE3 of all the above
-//! the chunks, in that order. In format 2 each is packed, and follows the length that it then has: u32
+//! the chunks, in that order. In format 3 each is packed, and follows the length that it then has: u32
 //! ```
 //!
 //! Numbers are little-endian. The table comes first so that chunks can be checked side by side. An
@@ -21,7 +21,9 @@ use super::{Hash, Prefix, Salt, Subtree, Trie};
 
 const MAGIC: [u8; 8] = *b"septtrie";
 const PLAIN_FORMAT: u32 = 1;
+/// Commit 82180db4 wrote it, as in the files of a rescue. It is only read.
 const SALTED_FORMAT: u32 = 2;
+const PACKED_FORMAT: u32 = 3;
 pub(super) const CHUNK_BYTES: usize = 256 << 10;
 /// Room for more than 100 GB.
 const MAX_ROWS: usize = 1 << 20;
@@ -38,6 +40,13 @@ pub(super) enum Flaw {
     Read(io::Error),
     Unsound(Prefix),
     Keep(io::Error),
+}
+
+/// How the chunks of an image are hashed and encoded.
+#[derive(Clone, Copy)]
+pub(super) struct Form {
+    pub salt: Option<Salt>,
+    is_packed: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -63,7 +72,7 @@ impl Trie {
     }
 
     pub(super) fn write_rows(&self, rows: &[Row], mut writer: impl Write) -> io::Result<()> {
-        let table = encode_table(self.salt, rows)?;
+        let table = encode_table(Form { salt: self.salt, is_packed: self.salt.is_some() }, rows)?;
         writer.write_all(&table)?;
         writer.write_all(blake3::hash(&table).as_bytes())?;
         let mut with_chunk = rows.iter().filter(|row| row.length_bytes > 0);
@@ -76,9 +85,9 @@ impl Trie {
 
     /// Reads an image and not a byte more, and hashes it anew on all cores.
     pub fn read_from(mut reader: impl Read) -> io::Result<Trie> {
-        let (salt, rows) = read_table::<MAX_ROWS>(&mut reader)?;
-        let mut trie = Trie::default().with_salt(salt);
-        match read_chunks(&mut reader, &rows, salt, None, |part, _| trie = trie.graft(part)) {
+        let (form, rows) = read_table::<MAX_ROWS>(&mut reader)?;
+        let mut trie = Trie::default().with_salt(form.salt);
+        match read_chunks(&mut reader, &rows, form, None, |part, _| trie = trie.graft(part)) {
             Ok(()) => Ok(trie),
             Err(Flaw::Read(error) | Flaw::Keep(error)) => Err(error),
             Err(Flaw::Unsound(at)) => Err(invalid(format!("the image's chunk {at} is damaged"))),
@@ -86,34 +95,36 @@ impl Trie {
     }
 }
 
-fn encode_table(salt: Option<Salt>, rows: &[Row]) -> io::Result<Vec<u8>> {
-    match salt {
+fn encode_table(form: Form, rows: &[Row]) -> io::Result<Vec<u8>> {
+    match form.salt {
         None => borsh::to_vec(&(MAGIC, PLAIN_FORMAT, rows)),
+        Some(salt) if form.is_packed => borsh::to_vec(&(MAGIC, PACKED_FORMAT, salt, rows)),
         Some(salt) => borsh::to_vec(&(MAGIC, SALTED_FORMAT, salt, rows)),
     }
 }
 
 pub(super) fn read_table<const LIMIT: usize>(
     reader: &mut impl Read,
-) -> io::Result<(Option<Salt>, Vec<Row>)> {
+) -> io::Result<(Form, Vec<Row>)> {
     let (magic, format) = <([u8; 8], u32)>::deserialize_reader(reader)?;
     if magic != MAGIC {
         return Err(invalid("this is not the image of a trie".into()));
     }
     let salt = match format {
         PLAIN_FORMAT => None,
-        SALTED_FORMAT => Some(Salt::deserialize_reader(reader)?),
+        SALTED_FORMAT | PACKED_FORMAT => Some(Salt::deserialize_reader(reader)?),
         _ => {
             return Err(invalid(format!(
-                "the image has format {format}, and this program reads up to {SALTED_FORMAT}: use the release that wrote it"
+                "the image has format {format}, and this program reads up to {PACKED_FORMAT}: use the release that wrote it"
             )));
         }
     };
+    let form = Form { salt, is_packed: format == PACKED_FORMAT };
     let rows = read_at_most::<LIMIT, Row>(reader)?;
-    if blake3::hash(&encode_table(salt, &rows)?) != Hash::deserialize_reader(reader)? {
+    if blake3::hash(&encode_table(form, &rows)?) != Hash::deserialize_reader(reader)? {
         return Err(invalid("the image's table of chunks is damaged".into()));
     }
-    Ok((salt, rows))
+    Ok((form, rows))
 }
 
 /// Checks the chunks of `rows` on all cores, and gives the sound ones to `take` in order, each with its
@@ -123,12 +134,12 @@ pub(super) fn read_table<const LIMIT: usize>(
 pub(super) fn read_chunks(
     reader: &mut impl Read,
     rows: &[Row],
-    salt: Option<Salt>,
+    Form { salt, is_packed }: Form,
     keep: Option<&mut Keep>,
     mut take: impl FnMut(Subtree, usize),
 ) -> Result<(), Flaw> {
     let mut rows = rows.iter().filter(|row| row.length_bytes > 0).peekable();
-    let (mut keep, mut sound_bytes) = (keep.filter(|_| salt.is_some()), 0);
+    let (mut keep, mut sound_bytes) = (keep.filter(|_| is_packed), 0);
     while rows.peek().is_some() {
         let (mut wave, mut places, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
         while outcome.is_ok()
@@ -136,7 +147,7 @@ pub(super) fn read_chunks(
             && let Some(row) = rows.next()
         {
             let start = wave.len();
-            outcome = read_chunk(reader, row, salt.is_some(), &mut wave);
+            outcome = read_chunk(reader, row, is_packed, &mut wave);
             places.extend(outcome.is_ok().then_some((row, start..wave.len())));
         }
         let is_kept = keep.is_some();
@@ -145,11 +156,13 @@ pub(super) fn read_chunks(
             None => wave.into(),
         };
         let check = |(row, place): &(&Row, std::ops::Range<usize>)| {
+            let (wanted, bytes) = ((row.prefix, row.hash), wave.slice(place.clone()));
+            if !is_packed {
+                return Subtree::receive_chunk(wanted, &bytes, salt, CHUNK_BYTES);
+            }
             // On the heap, one chunk that is still in use must not hold all of its wave.
-            let bytes = wave.slice(place.clone());
-            let bytes =
-                if is_kept || salt.is_none() { bytes } else { Bytes::copy_from_slice(&bytes) };
-            Subtree::receive((row.prefix, row.hash), bytes, salt, CHUNK_BYTES)
+            let bytes = if is_kept { bytes } else { Bytes::copy_from_slice(&bytes) };
+            Subtree::receive(wanted, bytes, salt, CHUNK_BYTES)
         };
         let parts: Vec<_> = places.par_iter().map(check).collect();
         for ((row, place), part) in places.iter().zip(parts) {

@@ -138,21 +138,30 @@ impl Subtree {
         salt: Option<Salt>,
         chunk_bytes: usize,
     ) -> Option<Subtree> {
-        let part = if salt.is_some() {
-            // An entry that cannot be split takes five bytes more than in a chunk.
-            let is_within = bytes.len() <= 2 * chunk_bytes || bytes.starts_with(&[1, 0, 0, 0]);
-            Subtree::unpack(prefix, is_within.then_some(bytes)?, salt)?
-        } else {
-            let chunk = Subtree::is_within(chunk_bytes, &bytes).then_some(&bytes)?;
-            Subtree::decode(prefix, chunk, None).ok()?
-        };
+        if salt.is_none() {
+            return Subtree::receive_chunk((prefix, wanted), &bytes, None, chunk_bytes);
+        }
+        // An entry that cannot be split takes five bytes more than in a chunk.
+        let is_within = bytes.len() <= 2 * chunk_bytes || bytes.starts_with(&[1, 0, 0, 0]);
+        let part = Subtree::unpack(prefix, is_within.then_some(bytes)?, salt)?;
         let part = (part.hash() == wanted).then_some(part)?;
         // Keys are hashes, so a part tells the size of the zone.
         let zone_bytes = part.donor.size_bytes() << prefix.bits().min(32);
-        match salt.is_some() && zone_bytes < MIN_PACKED_BYTES {
+        match zone_bytes < MIN_PACKED_BYTES {
             true => Subtree::decode(prefix, &part.donor.chunk(prefix), salt).ok(),
             false => Some(part),
         }
+    }
+
+    /// The same for a [chunk](Trie::chunk).
+    pub(super) fn receive_chunk(
+        (prefix, wanted): (Prefix, Hash),
+        chunk: &[u8],
+        salt: Option<Salt>,
+        chunk_bytes: usize,
+    ) -> Option<Subtree> {
+        let chunk = Subtree::is_within(chunk_bytes, chunk).then_some(chunk)?;
+        Subtree::decode(prefix, chunk, salt).ok().filter(|part| part.hash() == wanted)
     }
 
     /// Whether a source that cuts parts at `chunk_bytes` may have sent `chunk`.

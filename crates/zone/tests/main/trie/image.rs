@@ -41,6 +41,26 @@ fn the_format_is_pinned() {
 }
 
 #[test]
+fn a_salted_image_is_written_in_format_3_and_still_read_in_format_2() {
+    use septet_zone::{testing::SALT, trie::Download};
+    let trie = Trie::from_sorted([([9; 20], "abc"), ([200; 20], "de")]).with_salt(Some(SALT));
+    let mut image = Vec::new();
+    trie.write_to(&mut image).unwrap();
+    assert!(image.starts_with(b"septtrie\x03\0\0\0"));
+
+    let chunk = trie.chunk(Prefix::ALL);
+    let row = ([0_u8; 21], trie.root(), chunk.len() as u64);
+    let table = borsh::to_vec(&(*b"septtrie", 2_u32, SALT, vec![row])).unwrap();
+    let mut image = [&table, &blake3::hash(&table).as_bytes()[..], &chunk].concat();
+    let download = |image: &[u8]| Download::default().read_from(image, |_| true).ok();
+    for read in [Trie::read_from(&image[..]).unwrap(), download(&image).unwrap()] {
+        assert_eq!((read.root(), read.salt()), (trie.root(), Some(SALT)));
+    }
+    *image.last_mut().unwrap() ^= 1;
+    assert!(Trie::read_from(&image[..]).is_err() && download(&image).is_none());
+}
+
+#[test]
 fn any_damage_is_noticed() {
     let mut source = Source::new(Keys::Even);
     let image = image_of(&(0..10).map(|_| (source.key(), "value".into())).collect());
