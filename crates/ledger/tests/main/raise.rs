@@ -7,13 +7,13 @@ use crate::{
     rules::{delete, give, leaves, preview, with_overlooked_host},
 };
 use septet_ledger::{
-    Genesis, Level, Notice,
+    Genesis, Level, Notice, Statement, Terms,
     operators::{Action, Objection, SealedDecision, Verb},
     testing::{Keys, Log},
     update::{Refusal, Request},
 };
 
-const OLD: [Level; 3] = [Level::V6, Level::V7, Level::V8];
+const OLD: [Level; 4] = [Level::V6, Level::V7, Level::V8, Level::V9];
 
 pub fn raise(log: &mut Log) {
     log.raise().expect("the raise makes a version");
@@ -35,6 +35,30 @@ fn it_comes_before_the_updates_of_its_block() {
         assert_eq!((outcome(&it.log, &update), state.awaits_raise()), (Some(Ok(())), false));
         assert!(it.log.raise().is_none(), "a second raise changes nothing");
     }
+}
+
+#[test]
+fn a_stored_raise_to_level_9_leaves_the_turns_and_the_next_raise_changes_only_who_leads() {
+    let mut log = Log::serving_at(Level::V8, 1, 3);
+    let to_level_9 = Notice { statement: Statement::Raise(Level::V9), ..Notice::raise() };
+    let epoch = log.progress().epoch;
+    log.post([to_level_9.clone()]);
+    let at_9 = log.state().clone();
+    assert_eq!((at_9.progress.level, at_9.progress.epoch), (Level::V9, epoch));
+    assert_eq!(at_9.affairs.terms(), Terms::ROTATING);
+    assert!(at_9.zone.salt().is_some() && at_9.awaits_raise());
+    assert!(log.post([to_level_9.clone()]).is_none());
+
+    raise(&mut log);
+    let at_10 = log.state().clone();
+    assert_eq!((at_10.affairs.terms(), at_10.progress.epoch), (Terms::STABLE, epoch + 1));
+    let origin = &log.cluster.origin;
+    assert_eq!(at_10.revision(origin), at_9.revision(origin));
+    assert_eq!(at_10.zone.root(), at_9.zone.root());
+    // The progress, the turns and the seats.
+    let changed = Vec::from_iter(at_9.books.diff(&at_10.books).map(|(key, _)| key[0]));
+    assert_eq!(changed, [0, 0x48, 0x49]);
+    assert!(log.post([to_level_9]).is_none() && log.progress().level == Level::V10);
 }
 
 #[test]

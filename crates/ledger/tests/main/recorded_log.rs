@@ -104,3 +104,15 @@ fn so_do_those_in_which_an_order_raises_level_7_to_8() {
     let state = replay("b0f4b3d2", "rolling", Some(("304cc859", "raised-log")));
     assert_eq!(state.progress.level, Level::V8);
 }
+
+#[test]
+fn recorded_blocks_of_level_9_reach_the_recorded_roots() {
+    let state = replay("82180db4", "stopped", None);
+    assert!(state.progress.level == Level::V9 && state.affairs.keys.is_some());
+}
+
+#[test]
+fn so_do_those_in_which_the_sites_raise_level_8_to_9() {
+    let state = replay("304cc859", "stopped", Some(("82180db4", "raised-log")));
+    assert_eq!(state.progress.level, Level::V9);
+}

@@ -87,7 +87,7 @@ fn a_limit_holds_within_a_block_and_for_an_hour_and_counts_nothing_that_is_refus
 
 #[test]
 fn by_default_a_mass_change_goes_through_and_raises_the_alarm_also_in_a_raised_cluster() {
-    for level in [Level(8), Level::NEWEST] {
+    for level in [Level::V8, Level::V9, Level::NEWEST] {
         let mut it = registry(level, 1_002);
         if level != Level::NEWEST {
             it.log.raise();

@@ -1,7 +1,7 @@
 //! The short form of `experiments/recorder/all-at-once`.
 //!
-//! Four sites open a zone in segments that release 0.2.0 stored in the middle of a rollover. They then
-//! take updates from a registrar and from `septet follow`, while the chair is hostile, paused, cut off
+//! Four sites open a zone in segments that an earlier release stored in the middle of a rollover. They
+//! then take updates from a registrar and from `septet follow`, while the chair is hostile, paused, cut off
 //! and killed, and while other sites are recovered.
 //!
 //! Every answer and every saved update is checked. The only time that is checked is that each step ends
@@ -21,8 +21,7 @@ use std::{
     time::Duration,
 };
 
-const FIXTURE: &str = "../../fixtures/304cc859/segmented.tar.xz";
-/// The fixture's genesis file has fixed it.
+/// The fixtures' genesis files have fixed it.
 const PORT: u16 = 5700;
 const OPTIONS: &str = "--refresh off --confirm-date --clock timekeeper --delay-ms 10 --partitions \
     --attack-from cue --hostile 1=replay --hostile 2=replay --hostile 3=replay --hostile 4=replay";
@@ -33,11 +32,12 @@ const FOLLOWED: &str = "followed.quill.";
 /// Begins or ends a fault at one site.
 type Step = fn(&Cluster, Site);
 
-/// The cluster at the live level, and the names that 0.2.0 had acknowledged.
-fn upgraded() -> (Cluster, String) {
+/// The cluster at the live level, and the names that the release of `commit` had acknowledged.
+fn upgraded(commit: &str) -> (Cluster, String) {
     let dir = tempfile::tempdir().unwrap();
     let mut tar = Command::new("tar");
-    tar.arg("-xf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(FIXTURE)).current_dir(&dir);
+    let fixture = format!("../../fixtures/{commit}/segmented.tar.xz");
+    tar.arg("-xf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture)).current_dir(&dir);
     tar.args(["--no-same-owner", "--xform", r"s,^segmented/,./,", "segmented", "segmented.saved"]);
     assert!(tar.status().unwrap().success());
     let saved = fs::read_to_string(dir.path().join("segmented.saved")).unwrap();
@@ -184,10 +184,20 @@ impl Drop for Ending<'_> {
 
 #[test]
 fn an_upgraded_zone_in_segments_loses_nothing_while_its_chair_lies_and_fails() {
+    upgrade_and_strike("304cc859", 8_999 * 40);
+}
+
+#[test]
+fn nor_does_one_in_the_packed_segments_of_82180db4() {
+    upgrade_and_strike("82180db4", 8_999 * 40 - 1_500);
+}
+
+/// The fixture's large delegations have `bulk_records` in all.
+fn upgrade_and_strike(commit: &str, bulk_records: usize) {
     if !is_in_own_network() {
         return;
     }
-    let (cluster, saved) = upgraded();
+    let (cluster, saved) = upgraded(commit);
     let (before, listen) = (unsigned_zone(&cluster), SocketAddr::from(([127, 0, 0, 1], 5354)));
     let (key, secret) = (Secondary::KEY, Secondary::SECRET);
     let primary = Knot::primary("quill.", &(before.join("\n") + "\n"), listen, [key, secret]);
@@ -218,7 +228,7 @@ fn an_upgraded_zone_in_segments_loses_nothing_while_its_chair_lies_and_fails() {
         !line.contains(" SOA ") && !line.starts_with("writer-") && !line.starts_with(FOLLOWED)
     };
     assert!(unsigned_zone(&cluster).iter().filter(is_old).eq(before.iter().filter(is_old)));
-    assert_eq!(before.iter().filter(|it| it.starts_with("big")).count(), 8_999 * 40);
+    assert_eq!(before.iter().filter(|it| it.starts_with("big")).count(), bulk_records);
     for name in saved.lines() {
         assert!(before.contains(&format!("{name} 60 IN NS ns.example.net.")), "{name} is lost");
     }

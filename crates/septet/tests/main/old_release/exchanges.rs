@@ -4,7 +4,8 @@
 //! an old site gave and the one that a new site gives to the same request. An old site's signatures
 //! must also verify today, so what is signed has not changed either.
 //!
-//! The exceptions are the salted leaves of level 9, in proofs and exports. An old client must refuse those.
+//! The exceptions are the salted leaves of level 9, in proofs and exports, and the packed chunks of an
+//! export. A client from before those must refuse them.
 
 use super::{resume, take_ports, unpack, unpack_of};
 use crate::harness::{Machine, wait_for};
@@ -104,7 +105,7 @@ fn is_proven_whole(proof: &[u8], books_root: &Hash, (key, leaf, path): &Proven) 
 /// Reads a reply as an old client does, and gives what must be the same in every release.
 fn read<Seal: BorshDeserialize>(
     exchange: &str,
-    is_salted: bool,
+    image_format: u32,
     reply: &mut impl BufRead,
 ) -> Option<String> {
     let body = match exchange {
@@ -127,7 +128,9 @@ fn read<Seal: BorshDeserialize>(
             let (kind, (_, books), roster, leaves, pauses): Proof<Seal> =
                 from_slice(&body).unwrap();
             from_slice::<Pauses>(&pauses.1).unwrap();
-            assert!(leaves.iter().all(|it| is_proven_whole(&body, &books, it) != is_salted));
+            assert!(
+                leaves.iter().all(|it| is_proven_whole(&body, &books, it) == (image_format == 1))
+            );
             let leaves = Vec::from_iter(leaves.iter().map(|(key, ..)| key));
             format!("{:?}", (kind, roster.len(), leaves, pauses.0))
         }
@@ -139,22 +142,22 @@ fn read<Seal: BorshDeserialize>(
             )
         }
         "keys" => format!("{:?}", from_slice::<Vec<([u8; 20], Hash, Spans)>>(&body).unwrap()),
-        "zone" => read_zone::<Seal>(&mut &body[..], is_salted),
+        "zone" => read_zone::<Seal>(&mut &body[..], image_format),
         _ => read_status(&json()),
     })
 }
 
 /// The length of the unpacked image, which follows from the layout of every leaf, and the accounts.
-fn read_zone<Seal: BorshDeserialize>(body: &mut &[u8], is_salted: bool) -> String {
+fn read_zone<Seal: BorshDeserialize>(body: &mut &[u8], image_format: u32) -> String {
     let (_, magic, format): ((Seal, Hash), [u8; 8], u32) = next(body);
-    // An old client stops at any format but 1.
-    assert_eq!(format, 1 + u32::from(is_salted));
-    let _salt = is_salted.then(|| next::<Hash>(body));
+    // An old client stops at a later format than its own.
+    assert_eq!(format, image_format);
+    let _salt = (format > 1).then(|| next::<Hash>(body));
     let (chunks, _checksum): (Vec<([u8; 21], Hash, u64)>, Hash) = next(body);
     let lengths = chunks.iter().map(|chunk| chunk.2 as usize).filter(|length| *length > 0);
     for length in lengths.clone() {
-        // In format 2 a chunk is packed, and follows the length that it then has.
-        let length = if is_salted { next::<u32>(body) as usize } else { length };
+        // In format 3 a chunk is packed, and follows the length that it then has.
+        let length = if format == 3 { next::<u32>(body) as usize } else { length };
         take(body, length);
     }
     let accounts = next::<Vec<Proven>>(body).into_iter();
@@ -189,15 +192,20 @@ fn sign_again(machine: &Machine, request: &mut [u8]) {
 
 #[test]
 fn clients_of_9c93cd50_can_read_what_new_sites_reply() {
-    replay_all::<FirstSeal>(unpack("stopped"), false);
+    replay_all::<FirstSeal>(unpack("stopped"), 1);
 }
 
 #[test]
 fn so_can_those_of_0_2_0() {
-    replay_all::<LaterSeal>(unpack_of("304cc859", "stopped", "stopped exchanges"), false);
+    replay_all::<LaterSeal>(unpack_of("304cc859", "stopped", "stopped exchanges"), 1);
 }
 
-fn replay_all<Seal: BorshDeserialize>(machine: Machine, was_salted: bool) {
+#[test]
+fn and_those_of_82180db4() {
+    replay_all::<LaterSeal>(unpack_of("82180db4", "stopped", "stopped exchanges"), 2);
+}
+
+fn replay_all<Seal: BorshDeserialize>(machine: Machine, old_image_format: u32) {
     let _ports = take_ports();
     let _up = resume(&machine);
     let cluster = Cluster::load(machine.path("c/cluster.json")).unwrap();
@@ -216,10 +224,13 @@ fn replay_all<Seal: BorshDeserialize>(machine: Machine, was_salted: bool) {
             let mut stream = TcpStream::connect(port).unwrap();
             stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
             stream.write_all(&request).unwrap();
-            read::<Seal>(exchange, true, &mut BufReader::new(stream))
+            read::<Seal>(exchange, 3, &mut BufReader::new(stream))
         });
-        let old =
-            read::<Seal>(exchange, was_salted, &mut &recorded(&machine, exchange, "reply")[..]);
+        let old = read::<Seal>(
+            exchange,
+            old_image_format,
+            &mut &recorded(&machine, exchange, "reply")[..],
+        );
         assert_eq!(Some(reply), old, "{exchange}");
     };
     OVER_HTTP.into_iter().chain(OVER_DNS).for_each(replay);

@@ -18,6 +18,7 @@ fn receipts_still_prove_their_outcomes() {
 fn proposals_keep_their_approvals() {
     assert_approved(&unpack("stopped"), "proposals/*");
     assert_approved(&unpack_of("304cc859", "stopped", "stopped unsubmitted"), "unsubmitted/*");
+    assert_approved(&unpack_of("82180db4", "stopped", "stopped unsubmitted"), "unsubmitted/*");
 }
 
 fn assert_approved(machine: &Machine, proposals: &str) {

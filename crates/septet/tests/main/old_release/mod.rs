@@ -7,6 +7,7 @@ mod files;
 mod first_release;
 mod folders;
 mod second_release;
+mod third_release;
 
 use crate::harness::{Machine, Running, repository, wait_for};
 use septet_ledger::Level;
