@@ -20,6 +20,7 @@ pub mod log;
 mod marked;
 mod metrics_port;
 pub mod mirror;
+mod older_sites;
 pub mod operator;
 mod owners;
 mod paths;

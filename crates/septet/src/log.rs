@@ -1,7 +1,7 @@
 //! `septet log`: the changes of names, with their old and new records, as a seal proves them.
 
 use crate::{
-    import,
+    import, older_sites,
     process::{log_to_stderr, note},
     stamp::NO_PROOF,
     text::{date, for_terminal, record_text},
@@ -129,6 +129,9 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
         (None, Some(first)) if first.changes.start > 0 => " since the raise to level 9".into(),
         _ => String::new(),
     };
+    if let Some(older) = (count == 0).then(|| older_sites::release_of(&cluster)).flatten() {
+        anyhow::bail!("{older}, which keeps no such list: use `septet history NAME`");
+    }
     note(format_args!("changes{start}: {count}"));
     Ok(status)
 }
