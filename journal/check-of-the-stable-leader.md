@@ -20,7 +20,7 @@ A registrar sent 5 to 70 updates a second to all sites. Except in the rows on cu
 | Four sites: the chair's clock is an hour ahead, or all clocks are an hour ahead or behind, for 8 s | It healed. A chair with a wrong clock is replaced |
 | A registrar sends to one site only, sends updates as they expire, or gives the chair alone a backlog of large updates | No chair was deposed, on four sites with a slack of 200 ms or 1 s. A first run was void, since its control deposed chairs too |
 | It gives the chair alone 6,000 small updates at once | At 200 ms some runs deposed chairs, also when no other site was owed an update. Too few cores are the likely cause |
-| The upgrade from 0.2.0, by `experiments/upgrade/from-304cc859.py` | Its judge found no wrong answer among 91,791, and no lost update. Times were late and not judged. The run ignored a warning of `export`, which is a fault of both commits |
+| The upgrade from 0.2.0, by `experiments/upgrade/in-two-groups.py` | Its judge found no wrong answer among 91,791, and no lost update. Times were late and not judged. The run ignored a warning of `export`, which is a fault of both commits |
 | Seven idle sites for 30 s | 0.65 cores in all, as before. They wrote 71 MB against 59, and grew by 0.9 MB against 0.8 |
 
 The first chair was replaced in most starts of a whole cluster, since sites do not start at the same moment.

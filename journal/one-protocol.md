@@ -42,7 +42,7 @@ Hostile sites can speak both protocols. Two of them could feign an outage to one
 
 ## The options
 
-`experiments/upgrade/from-304cc859.py` ran the release programs of 0.2.0 and a build of the `quick` profile. Seven sites and seven mirrors, with witnesses and default settings, shared four cores of a machine whose load was about 100 on 32 cores.
+`experiments/upgrade/in-two-groups.py` ran the release programs of 0.2.0 and a build of the `quick` profile. Seven sites and seven mirrors, with witnesses and default settings, shared four cores of a machine whose load was about 100 on 32 cores.
 The load was 50 updates a second, and the old `septet-check` judged 77,000 to 130,000 answers in each run. No run had a wrong answer or lost a saved update.
 
 | Steps | Delegations | No site answers | No mirror answers | Updates wait after the last restart |

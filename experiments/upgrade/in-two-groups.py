@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""Upgrades seven sites and their mirrors from release 0.2.0 under load, and times the pauses.
+"""Upgrades seven sites and their mirrors from release 0.2.0 or 0.3.0 under load, and times the pauses.
 
 It follows docs/upgrading.md. The sites have witnesses and the default settings. The registrars run the old
 `septet update`, one guard is old and one is new, and `septet-check` judges every answer and update.
-From the raise on, the old guard must give no answer, and the old `export` must fail.
+From the raise on, the old `export` must fail, and a guard of 0.2.0 must give no answer. Before and after,
+the operators give orders with the program that the steps name.
 This needs dnspython, and loopback ports 5300 to 5501. The exit status is 0 if every check has passed.
 """
 import argparse, glob, hashlib, itertools, json, os, shutil, signal, subprocess, sys, tempfile, threading, time
@@ -12,15 +13,16 @@ from typing import Any, Iterable
 import dns.message, dns.query
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("old", help="the folder of the programs of 0.2.0")
+parser.add_argument("old", help="the folder of the old programs")
 parser.add_argument("new", help="the folder of the new programs")
 parser.add_argument("--groups", type=int, nargs="+", default=[4, 3], help="how many sites each step restarts")
 parser.add_argument("--names", type=int, default=1000, help="the delegations in the zone")
 parser.add_argument("--refresh", default="10m", help="the sites' refresh period")
 parser.add_argument("--no-confirm", action="store_true", help="rely on the witnesses, and run no confirm-disk")
-parser.add_argument("--pins", action="store_true", help="also pin the wrong program at site 1, before and after, and forget a pin of 0.2.0 at site 2")
+parser.add_argument("--pins", action="store_true", help="also pin the wrong program at site 1, before and after, and forget an old pin at site 2")
 options = parser.parse_args()
 OLD, NEW = (os.path.abspath(it) + "/septet" for it in (options.old, options.new))
+OLD_LEVEL = {"0.2.0": 8, "0.3.0": 9}[subprocess.check_output([OLD, "--version"], text=True).split()[1]]
 SITES, WATCH_S = range(1, 8), 6
 PORTS = {"sites": [5300 + it for it in SITES], "mirrors": [5399 + it for it in SITES], "old guard": [5500], "new guard": [5501]}
 CLUSTER = ["--cluster", "c/cluster.json"]
@@ -130,6 +132,15 @@ def try_a_pin(pinned: str, warden: str, message: str) -> None:
     time.sleep(3)
 
 
+def give_orders(program: str) -> None:
+    genesis = ["--genesis", "c/genesis.json"]
+    for words in "hold d1.quill.", "release d1.quill.", "suspend r2", "reinstate r2":
+        must(program, "operator", "propose", *genesis, "--out", file := f"order-{time.time()}.json", *words.split())
+        for key in sorted(glob.glob("c/operators/*.secret"))[:2]:
+            must(program, "operator", "approve", file, *genesis, "--key", key, "--yes")
+        must(program, "operator", "submit", file, *genesis, *CLUSTER)
+
+
 def note_fault(effect: str, sites: Iterable[int], began: float) -> None:
     """Tells the judge of one that ends now."""
     times = {"from_unix_ms": int(1000 * began), "to_unix_ms": int(1000 * time.time())}
@@ -171,7 +182,7 @@ def main() -> bool:
     up.terminate()
     up.wait()
     restart(SITES, OLD)
-    wait_for_level(8)
+    wait_for_level(OLD_LEVEL)
     for program, name in (OLD, "old guard"), (NEW, "new guard"):
         spawn(program, "guard", *CLUSTER, "--listen", f"127.0.0.1:{PORTS[name][0]}").stdout.readline()
     threading.Thread(target=register, daemon=True).start()
@@ -179,6 +190,7 @@ def main() -> bool:
         time.sleep(0.1)
     for port in answered:
         threading.Thread(target=ask, args=[port], daemon=True).start()
+    give_orders(NEW if OLD_LEVEL >= 9 else OLD)
     recorder = spawn(f"{NEW}-check", "record", *CLUSTER, "--guard", f"127.0.0.1:{PORTS['new guard'][0]}",
                      "--history", "history", "--seconds", 900, "--questions", 50)
     time.sleep(WATCH_S)
@@ -190,16 +202,18 @@ def main() -> bool:
         must(OLD, "site", "recover", 2, "--dir", "c")
 
     upgrade()
-    wait_for_level(9)
+    wait_for_level(10)
+    give_orders(NEW)
     if options.pins:
         try_a_pin(OLD, NEW, "warden")
     began = time.time()
     must(NEW, "site", "recover", 1, "--dir", "c")
     time.sleep(WATCH_S)
-    report("a recovery at level 9", began)
+    report("a recovery at level 10", began)
     print("the old status says:", run(OLD, "status", *CLUSTER).stdout.splitlines()[:1])
 
-    assert answered[PORTS["old guard"][0]][-1] < began and run(OLD, "export", *CLUSTER).returncode != 0
+    assert (answered[PORTS["old guard"][0]][-1] < began) == (OLD_LEVEL < 9)
+    assert run(OLD, "export", *CLUSTER).returncode != 0
     is_over.set()
     recorder.send_signal(signal.SIGINT)
     recorder.communicate()
