@@ -325,7 +325,7 @@ fn a_pin_of_an_older_release_is_refused_and_the_wardens_own_program_runs() {
     let (ports, machine) = (Ports::claim(), Machine::new());
     machine.write("old", "Which incarnation to run");
     let options = last_worked_with(&machine, &ports, machine.path("old").to_str().unwrap());
-    machine.fail("site check --dir c/site-1", "is of an older release");
+    machine.fail("site check --dir c/site-1", "is of another release");
     let _up = machine.up(&options);
     assert_eq!(is_pinned(machine.pid_in("c/site-1/replica.pid").unwrap()), Some(false));
     machine.fail("site recover 1 --dir c", "remove the `binary` line");

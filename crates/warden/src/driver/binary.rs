@@ -53,8 +53,8 @@ impl Binary {
              install the right file, or correct the pin"
         );
         ensure!(
-            !is_older_release(&bytes),
-            "{name} is of an older release, and a warden runs only replicas of its own: remove the \
+            !is_other_release(&bytes),
+            "{name} is of another release, and a warden runs only replicas of its own: remove the \
              `binary` line from site.toml, as docs/upgrading.md says"
         );
         let copy = sealed_copy(&bytes).with_context(|| format!("cannot keep a copy of {name}"))?;
@@ -117,8 +117,8 @@ impl Binary {
     }
 }
 
-/// An older program cannot be asked what it is, and would only fail to start. So its bytes are searched.
-fn is_older_release(program: &[u8]) -> bool {
+/// Another release cannot be asked what it is, and would only fail to start. So its bytes are searched.
+fn is_other_release(program: &[u8]) -> bool {
     let has = |text: &[u8]| {
         let text = std::hint::black_box(text);
         program.windows(text.len()).any(|it| it[0] == text[0] && it == text)
@@ -157,7 +157,7 @@ mod tests {
             std::fs::write(&path, program).unwrap();
             super::Binary::load(Some(&super::Pin { path, sha256: hex::encode(sum) })).err()
         };
-        assert!(load(super::SEPTET_MARK).unwrap().to_string().contains("of an older release"));
+        assert!(load(super::SEPTET_MARK).unwrap().to_string().contains("of another release"));
         assert!(load(&std::fs::read("/proc/self/exe").unwrap()).is_none());
     }
 
