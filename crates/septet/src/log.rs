@@ -10,6 +10,7 @@ use crate::{
 use anyhow::{Context, Result};
 use septet_client::Cluster;
 use septet_ledger::{
+    Level,
     chain::{Author, Change, Dated, Entry, Side},
     history::Registrars,
 };
@@ -129,8 +130,8 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
         (None, Some(first)) if first.changes.start > 0 => " since the raise to level 9".into(),
         _ => String::new(),
     };
-    if let Some(older) = (count == 0).then(|| older_sites::release_of(&cluster)).flatten() {
-        anyhow::bail!("{older}, which keeps no such list: use `septet history NAME`");
+    if count == 0 {
+        older_sites::refuse(&cluster, Level::V9)?;
     }
     note(format_args!("changes{start}: {count}"));
     Ok(status)

@@ -1,21 +1,34 @@
-//! Explains why a command gets no usable reply from the sites of a release below level 9.
+//! Tells when a command has got no usable reply because the sites run too old a release.
 
 use crate::text::printable;
+use anyhow::{Result, bail};
 use septet_client::Cluster;
 use septet_ledger::{Level, Status};
 
-/// Names the release that f + 1 sites say they run, if it is that old. It asks them, and believes them
-/// unproven, so use it only where the command has nothing else to give.
-pub(crate) fn release_of(sites: &Cluster) -> Option<String> {
-    release_in(septet_client::status(sites), sites.threshold())
+/// Fails, and names their release, if f + 1 sites say that they do not know the `needed` level.
+///
+/// It believes them without a proof, so call it only where the command has nothing else to give.
+pub(crate) fn refuse(sites: &Cluster, needed: Level) -> Result<()> {
+    refuse_by(septet_client::status(sites), sites.threshold(), needed)
 }
 
-fn release_in(reports: Vec<Option<Status>>, threshold: usize) -> Option<String> {
-    let mut older = reports.into_iter().flatten().filter(|it| it.max_level < Level::V9);
-    let Status { release, max_level, .. } = older.nth(threshold - 1)?;
-    let release =
-        release.map_or("an earlier release".into(), |it| format!("release {}", printable(&it)));
-    Some(format!("the sites run {release}, of level {max_level}"))
+/// What the sites have `told`. Otherwise the error names their release if that is the cause, or is `advice`.
+pub(crate) fn told<T>(told: Option<T>, sites: &Cluster, needed: Level, advice: &str) -> Result<T> {
+    match told {
+        Some(told) => Ok(told),
+        None => refuse(sites, needed).and_then(|()| bail!("{advice}")),
+    }
+}
+
+fn refuse_by(reports: Vec<Option<Status>>, threshold: usize, needed: Level) -> Result<()> {
+    let mut older = reports.into_iter().flatten().filter(|it| it.max_level < needed);
+    let Some(Status { release, max_level, .. }) = older.nth(threshold - 1) else { return Ok(()) };
+    let release = release.map(|it| format!("release {}", printable(&it)));
+    bail!(
+        "the sites run {}, of level {max_level}, and this needs level {needed}: until they are \
+         upgraded, use their release's `septet`, as docs/upgrading.md says",
+        release.as_deref().unwrap_or("an earlier release")
+    )
 }
 
 #[cfg(test)]
@@ -24,18 +37,13 @@ mod tests {
 
     #[test]
     fn the_release_is_named_once_more_sites_run_it_than_may_lie() {
-        let of = |levels: &[u32]| {
-            let release = Some("0.2.0".to_owned());
-            let report = |it: &u32| {
-                Some(Status {
-                    max_level: Level(*it),
-                    release: release.clone(),
-                    ..Status::default()
-                })
-            };
-            release_in(levels.iter().map(report).chain([None]).collect(), 2)
+        let refusal = |levels: &[u32]| {
+            let status = Status { release: Some("0.2.0".into()), ..Status::default() };
+            let report = |it: &u32| Some(Status { max_level: Level(*it), ..status.clone() });
+            refuse_by(levels.iter().map(report).chain([None]).collect(), 2, Level::V9).err()
         };
-        assert_eq!(of(&[8, 10, 8]).unwrap(), "the sites run release 0.2.0, of level 8");
-        assert_eq!([of(&[8, 10, 10]), of(&[9, 9, 9])], [None, None]);
+        let text = refusal(&[8, 10, 8]).unwrap().to_string();
+        assert!(text.starts_with("the sites run release 0.2.0, of level 8"), "{text}");
+        assert!(refusal(&[8, 10, 10]).is_none() && refusal(&[9, 9, 9]).is_none());
     }
 }

@@ -1,15 +1,18 @@
 //! `septet show`: a name's records, owner, holds and lock, as a seal proves them.
 
 use crate::{
-    import,
+    import, older_sites,
     process::{note, say},
     text::{date, record_text},
     update::UNKNOWN,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use domain::base::iana::Rtype;
 use septet_client::{Cluster, NameReader};
-use septet_ledger::names_proof::{Found, Proven};
+use septet_ledger::{
+    Level,
+    names_proof::{Found, Proven},
+};
 use septet_zone::{Name, marks::Holder};
 use serde_json::json;
 use std::{path::PathBuf, process::ExitCode};
@@ -41,8 +44,9 @@ pub fn run(Options { name, cluster, json }: Options) -> Result<ExitCode> {
     let cluster = Cluster::load(cluster)?;
     let origin = cluster.origin.fmt_with_dot();
     ensure!(name.ends_with(&cluster.origin), "{} is not in the zone {origin}", name.fmt_with_dot());
+    let proven = NameReader::new(&cluster).current(&name);
     let (Proven { claim, registrars, names }, is_current) =
-        NameReader::new(&cluster).current(&name).context(NO_PROOF_OF_NAMES)?;
+        older_sites::told(proven, &cluster, Level::V10, NO_PROOF_OF_NAMES)?;
     let found @ Found { name, owner, marks, records } = &names[0];
     let (name, owner) = (name.fmt_with_dot().to_string(), owner.map(|it| registrars.name_of(it)));
     let holds = Vec::from_iter(marks.holds.iter().map(Holder::as_str));

@@ -10,7 +10,7 @@ use crate::{cluster_file::learn_key, older_sites, process::note, roster};
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::operators::{preview, zone_keys};
 use septet_ledger::{
-    Cluster, SiteCard,
+    Cluster, Level, SiteCard,
     operators::{Action, Mandate, Objection, Preview, Prior},
 };
 use std::path::{Path, PathBuf};
@@ -62,21 +62,22 @@ impl Inquiry {
 }
 
 /// Rule: no order is written without its condition, which only the sites can give.
-fn checked(sites: &septet_client::Cluster, preview: Option<Preview>) -> Result<Preview> {
-    preview.with_context(|| match older_sites::release_of(sites) {
-        Some(older) => format!(
-            "{older}: give orders with that release's `septet` until they are upgraded, as \
-             docs/upgrading.md says"
-        ),
-        None => format!("too few sites have checked this order: {ADVICE}"),
-    })
+fn checked(
+    sites: &septet_client::Cluster,
+    action: &Action,
+    preview: Option<Preview>,
+) -> Result<Preview> {
+    // Below level 9 a preview has another layout.
+    let needed = if let Action::LimitRedirections { .. } = action { Level::V10 } else { Level::V9 };
+    let advice = format!("too few sites have checked this order: {ADVICE}");
+    older_sites::told(preview, sites, needed, &advice)
 }
 
 fn bind_list(sites: &septet_client::Cluster, parts: Vec<Part>) -> Result<Vec<Action>> {
     let previews =
         ask_each("checking the names", &parts, PREVIEWS_AT_ONCE, |it| preview(sites, &it.action))?;
     let check = |(Part { action, places }, preview)| {
-        let preview = checked(sites, preview)?;
+        let preview = checked(sites, &action, preview)?;
         if let Err(Objection::OfName { index, why }) = preview.decision
             && let Some(place) = places.get(usize::from(index))
         {
@@ -94,11 +95,11 @@ fn action(cluster: &Cluster, sites: &septet_client::Cluster, mut wish: Wish) -> 
     if !action.needs_condition() {
         return Ok(action);
     }
-    let mut told = checked(sites, preview(sites, &action))?;
+    let mut told = checked(sites, &action, preview(sites, &action))?;
     if wish.keep(told.prior.as_ref().and_then(Prior::value)) {
         action = wish.clone().into_action(cluster, sites)?;
         // The condition stays that of the value which is kept.
-        told.decision = checked(sites, preview(sites, &action))?.decision;
+        told.decision = checked(sites, &action, preview(sites, &action))?.decision;
     }
     told.decision.context(REFUSED)?;
     match wish {

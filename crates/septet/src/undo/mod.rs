@@ -7,6 +7,7 @@ mod trail;
 
 use crate::{
     log::parse_since,
+    older_sites,
     process::{log_to_stderr, note, say},
     progress::Progress,
     show::NO_PROOF_OF_NAMES,
@@ -25,6 +26,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::{Cluster, NameReader, RegistrarKey, operators};
 use septet_ledger::{
+    Level,
     chain::{Author, Dated},
     history::{LastChanges, Registrars},
     names_proof::{Found, MAX_NAMES},
@@ -129,7 +131,8 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         |it: &Claim| it.height >= proven.claim.height && it.time_ms >= proven.claim.time_ms;
     for (done, batch) in names.chunks(MAX_NAMES).enumerate() {
         progress.show("reading the names", Some((done * MAX_NAMES) as f64 / names.len() as f64));
-        let now = reader.read(batch, is_new).context(NO_PROOF_OF_NAMES)?;
+        let now =
+            older_sites::told(reader.read(batch, is_new), cluster, Level::V10, NO_PROOF_OF_NAMES)?;
         for (name, found) in batch.iter().zip(&now.names) {
             let (trail, shown) = (&trails[name], name.fmt_with_dot());
             // A name inside another is free, and can come back only if that one goes.
