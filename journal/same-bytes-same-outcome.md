@@ -1,6 +1,7 @@
 # The same bytes always get the same outcome
 
 This ends bugs [860](bug-860-repeated-nsupdate-is-dropped.md) and [1541](bug-1541-guard-doubts-its-own-repeat.md), and is Rule 3.6.
+[H49](bug-h49-waits-add-up.md) has since moved the wait to the sender's socket, and [H27](bug-h27-last-replies.md) has ended the wait in advance.
 
 ## The problem
 

@@ -14,7 +14,7 @@ use septet_ledger::{
     Site,
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
-use septet_server::{BEHIND_UNKNOWN, BUSY, Sequencer};
+use septet_server::{BEHIND_UNKNOWN, BUSY, REPEAT_WAIT, Sequencer};
 use std::{
     future::pending,
     pin::pin,
@@ -97,6 +97,9 @@ impl Client {
 
     /// Sends the update to all replicas until f+1 sign the same final answer. Gives up at
     /// `deadline`, or shortly before the signature expires if that comes first.
+    ///
+    /// If `nsupdate` has signed it, the call may last until 1.05 s after its start, so that `nsupdate`
+    /// cannot make the same bytes twice. That holds up no other update.
     pub async fn submit(&self, update: &SignedUpdate, deadline: impl Into<Instant>) -> Outcome {
         self.submit_for_receipt(update, deadline).await.0
     }
@@ -106,6 +109,21 @@ impl Client {
         &self,
         update: &SignedUpdate,
         deadline: impl Into<Instant>,
+    ) -> (Outcome, Option<Receipt>) {
+        let due_at = update.may_be_made_twice.then(|| Instant::now() + REPEAT_WAIT);
+        let (outcome, receipt) = self.decide(update, deadline.into()).await;
+        let must_wait = receipt.as_ref().is_some_and(|it| update.wait_after(it).is_some());
+        if let Some(due_at) = due_at.filter(|_| must_wait) {
+            sleep_until(due_at).await;
+        }
+        (outcome, receipt)
+    }
+
+    /// The same, but any [wait](SignedUpdate::wait_after) is left to the caller.
+    pub(crate) async fn decide(
+        &self,
+        update: &SignedUpdate,
+        deadline: Instant,
     ) -> (Outcome, Option<Receipt>) {
         self.submit_unless(pending(), update, deadline).await.expect("it is never stopped")
     }

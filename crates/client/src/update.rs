@@ -1,8 +1,8 @@
 //! Building an RFC 2136 update, and signing it.
 
-use crate::RegistrarKey;
+use crate::{Receipt, RegistrarKey};
 use bytes::{BufMut, Bytes};
-use domain::base::iana::{Class, Opcode, Rtype};
+use domain::base::iana::{Class, Opcode, Rcode, Rtype};
 use septet_ledger::update::{
     Directive, Refusal, Request, acknowledgment, growth_claim, limits::MAX_MESSAGE_BYTES,
 };
@@ -187,6 +187,7 @@ impl Update {
             bytes,
             message_id,
             expiry: now + lifetime,
+            may_be_made_twice: false,
         }
     }
 
@@ -220,6 +221,15 @@ impl Update {
     }
 }
 
+/// Why an outcome is kept from the update's signer for a moment.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wait {
+    /// A site has asked for that.
+    Asked,
+    /// The sites are of a release that does not say.
+    OlderSites,
+}
+
 /// An update that is ready to be sent, any number of times.
 #[derive(Clone, Debug)]
 pub struct SignedUpdate {
@@ -230,6 +240,8 @@ pub struct SignedUpdate {
     pub(crate) message_id: u16,
     expiry: SystemTime,
     pub(crate) signer: Name,
+    /// See [`Request::may_be_made_twice`].
+    pub(crate) may_be_made_twice: bool,
 }
 
 impl SignedUpdate {
@@ -238,10 +250,15 @@ impl SignedUpdate {
     pub fn from_bytes(bytes: Bytes, zone: &Name) -> Result<Self, Refusal> {
         let request = Request::parse(bytes.clone(), zone)?;
         let (expiration, signer) = (request.validity().expiration, request.signer().clone());
-        let message_id = next_message_id();
+        let (message_id, may_be_made_twice) = (next_message_id(), request.may_be_made_twice());
+        let sent = match may_be_made_twice {
+            true => acknowledgment::enclose_and_wait(&bytes, message_id),
+            false => acknowledgment::enclose(&bytes, message_id),
+        };
         Ok(Self {
             signer,
-            sent: acknowledgment::enclose(&bytes, message_id).into(),
+            may_be_made_twice,
+            sent: sent.into(),
             bytes,
             message_id,
             expiry: UNIX_EPOCH + Duration::from_secs(expiration.into()),
@@ -285,6 +302,17 @@ impl SignedUpdate {
     /// When its signature expires.
     pub fn expiry(&self) -> SystemTime {
         self.expiry
+    }
+
+    /// Why its signer may learn of this outcome only [a second](septet_server::REPEAT_WAIT) after handing it in.
+    ///
+    /// Rule 3.6: a saved update that may be made twice waits, unless f+1 sites have signed that it need not.
+    pub(crate) fn wait_after(&self, receipt: &Receipt) -> Option<Wait> {
+        (self.may_be_made_twice && receipt.rcode == Rcode::NOERROR).then_some(())?;
+        let said = Vec::from_iter(receipt.signatures.values().filter_map(|it| it.must_wait()));
+        let threshold = crate::cluster::threshold(receipt.roster.voting_keys.len());
+        let is_free = said.iter().filter(|must_wait| !**must_wait).count() >= threshold;
+        (!is_free).then_some(if said.is_empty() { Wait::OlderSites } else { Wait::Asked })
     }
 
     /// What it may take of its registrar's quota.

@@ -118,6 +118,10 @@ pub fn retirement_limit(settings: &Settings) -> Duration {
     Duration::from_millis(280 + 2 * u64::from(settings.slack_ms)) + 8 * settings.delays.longest()
 }
 
+/// At a handover the warden waits at least so long, since a reply to `nsupdate` may wait for 1.05 s
+/// (Rule 3.6). A replica gives its leases back within the [`retirement_limit`] all the same.
+pub const LAST_REPLIES_LIMIT: Duration = Duration::from_millis(1_350);
+
 /// From the warden.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -133,7 +133,7 @@ struct NoUpdates;
 impl Updates for NoUpdates {
     fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
         let rcode = domain::base::iana::Rcode::REFUSED;
-        Box::pin(async move { Verdict { rcode, reason: None, option: None } })
+        Box::pin(async move { Verdict::of(rcode) })
     }
 }
 

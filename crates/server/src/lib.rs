@@ -177,7 +177,8 @@ pub fn serve_with(
     let (intake, clerk) = Intake::new(updates.clone(), settings.listed());
     let leaves_updates_to_heir = Arc::<AtomicBool>::default();
     let (limiter, is_leaving) = (front.clone(), leaves_updates_to_heir.clone());
-    tasks.spawn(clerk.run(move |to, reply| {
+    let without_heir = stop::closing_without_heir(phase.subscribe(), is_leaving.clone());
+    tasks.spawn(clerk.run_until(without_heir, move |to, reply| {
         if !is_left_to_heir(&is_leaving, &reply) {
             udp::send_verdict(&limiter, to, reply);
         }

@@ -70,7 +70,7 @@ mod tests {
         fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
             let began = Instant::now();
             while began.elapsed() < Duration::from_micros(50) {}
-            let refused = Verdict { rcode: Rcode::YXDOMAIN, reason: None, option: None };
+            let refused = Verdict::of(Rcode::YXDOMAIN);
             end_turn().map(|()| refused).boxed()
         }
     }

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use domain::base::{Header, iana::Rcode};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::room::Seats;
-use crate::{Batches, Prospect, Updates, Verdict, udp, uptime};
+use crate::{Batches, Prospect, REPEAT_WAIT, Updates, Verdict, udp, uptime};
 
 /// How long the replies to what could not finish have to get out.
 const CLOSING_LIMIT: Duration = Duration::from_millis(200);
@@ -29,6 +30,7 @@ pub struct Grace {
     /// Another server goes on with the sockets. An update over UDP that is cut short then gets no
     /// reply: `nsupdate` gives up at a SERVFAIL, but after silence it sends the same bytes again.
     /// One that is alone on a plain TCP connection is [handed back](crate::HandBack) with that.
+    /// The replies that only [wait](Verdict::wait) are sent when they are due.
     pub has_heir: bool,
 }
 
@@ -66,11 +68,18 @@ pub struct Server {
 impl Server {
     /// Hands the sockets over to whoever else holds them. Reading and accepting end within about
     /// 20 ms. What was read has its `grace` to finish as usual, so go on publishing views and giving
-    /// verdicts. Once this returns, at most 0.2 s later, the server has sent its last reply.
+    /// verdicts. Once this returns, at most 0.2 s later, the server has sent its last reply. With an
+    /// heir it may also take until 0.2 s after [`REPEAT_WAIT`].
     pub async fn stop(self, grace: Grace) {
+        self.stop_and(grace, async {}).await
+    }
+
+    /// The same, and runs `when_done` as soon as the server needs no more views or verdicts.
+    pub async fn stop_and(self, grace: Grace, when_done: impl Future<Output = ()>) {
         let Server { mut tasks, mut workers, seats, phase, leaves_updates_to_heir } = self;
         phase.send_replace(Phase::Draining);
-        let deadline = uptime().saturating_add(grace.queries);
+        let (deadline, all_due_at) =
+            (uptime().saturating_add(grace.queries), uptime() + REPEAT_WAIT + CLOSING_LIMIT);
         let threads = spawn_blocking(move || workers.finish(deadline));
         join_within(grace.updates, &mut tasks).await;
         while seats.iter().any(Seats::are_taken) && uptime() < deadline {
@@ -78,11 +87,22 @@ impl Server {
         }
         leaves_updates_to_heir.store(grace.has_heir, Relaxed);
         phase.send_replace(Phase::Closing);
-        join_within(CLOSING_LIMIT, &mut tasks).await;
-        phase.send_replace(Phase::Closed);
-        join_within(Duration::MAX, &mut tasks).await;
+        let last_replies = async {
+            let left = all_due_at.saturating_sub(uptime()) * u32::from(grace.has_heir);
+            join_within(left.max(CLOSING_LIMIT), &mut tasks).await;
+            phase.send_replace(Phase::Closed);
+            join_within(Duration::MAX, &mut tasks).await;
+        };
         // A panic was reported when it happened.
-        let _ = threads.await;
+        tokio::join!(last_replies, threads.then(|_| when_done));
+    }
+}
+
+/// Resolves when a server that has no heir stops waiting for verdicts.
+pub async fn closing_without_heir(mut phase: watch::Receiver<Phase>, has_heir: Arc<AtomicBool>) {
+    let _ = phase.wait_for(|phase| *phase >= Phase::Closing).await;
+    if has_heir.load(Relaxed) {
+        std::future::pending().await
     }
 }
 

@@ -1,5 +1,7 @@
 //! What the sender of an update is told.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use domain::base::iana::Rcode;
 
@@ -12,6 +14,9 @@ pub struct Verdict {
     pub reason: Option<(u16, String)>,
     /// The code and data of one more EDNS option: the verdict's signature.
     pub option: Option<(u16, Bytes)>,
+    /// How long its reply [must wait](crate::Repeats), unless the update came
+    /// [`REPEAT_WAIT`](crate::REPEAT_WAIT) ago by then.
+    pub wait: Duration,
 }
 
 /// The Extended DNS Error that comes with SERVFAIL if there is no room for an update. Clients send
@@ -30,9 +35,14 @@ pub const BEHIND_UNKNOWN: &str =
 pub const KEY_MAY_COME: &str = "no known key signed it, and its dates do not rule out a new one";
 
 impl Verdict {
+    /// This code alone, to be told at once.
+    pub fn of(rcode: Rcode) -> Self {
+        Self { rcode, reason: None, option: None, wait: Duration::ZERO }
+    }
+
     /// SERVFAIL, with this Extended DNS Error.
     pub(crate) fn unknown(code: u16, why: &str) -> Self {
-        Self { rcode: Rcode::SERVFAIL, reason: Some((code, why.into())), option: None }
+        Self { reason: Some((code, why.into())), ..Self::of(Rcode::SERVFAIL) }
     }
 
     /// For an update whose server stops before it has a verdict.

@@ -225,10 +225,7 @@ mod tests {
         let signer = (&"quill.".parse().unwrap(), &RegistrarKey::generate("r1.".parse().unwrap()));
         let Ok(errand) = errands.find_or_sign(&message, None, from, signer) else { return false };
         errands.note_told(&message, from, &errand);
-        errand
-            .settled
-            .set(Verdict { rcode: domain::base::iana::Rcode::NOERROR, reason: None })
-            .is_ok()
+        errand.settled.set(Verdict::of(domain::base::iana::Rcode::NOERROR)).is_ok()
     }
 
     /// Bug 668.

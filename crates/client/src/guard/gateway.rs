@@ -7,14 +7,18 @@
 use super::{
     Sender,
     errands::{Errand, Errands},
+    older_sites::OlderSites,
     relay::Relay,
     signed::Signed,
 };
-use crate::{Client, Cluster, Outcome, RegistrarKey, SignedUpdate, update::claim_of};
+use crate::{
+    Client, Cluster, Outcome, RegistrarKey, SignedUpdate,
+    update::{Wait, claim_of},
+};
 use bytes::Bytes;
 use domain::base::iana::{ExtendedErrorCode, Rcode};
 use septet_ledger::update::Refusal;
-use septet_server::{Claim, tsig::Authentic};
+use septet_server::{Claim, REPEAT_WAIT, tsig::Authentic};
 use septet_zone::Name;
 use std::{
     sync::{Mutex, MutexGuard, OnceLock, PoisonError},
@@ -34,11 +38,17 @@ const OVER_BY_THIS_CLOCK: &str =
 pub(super) struct Verdict {
     pub rcode: Rcode,
     pub reason: Option<(ExtendedErrorCode, String)>,
+    /// Why its reply [must wait](SignedUpdate::wait_after), and until when at most.
+    pub wait: Option<(Wait, Instant)>,
 }
 
 impl Verdict {
+    pub fn of(rcode: Rcode) -> Self {
+        Self { rcode, reason: None, wait: None }
+    }
+
     fn new(rcode: Rcode, text: impl Into<String>) -> Self {
-        Self { rcode, reason: Some((ExtendedErrorCode::OTHER, text.into())) }
+        Self { reason: Some((ExtendedErrorCode::OTHER, text.into())), ..Self::of(rcode) }
     }
 
     pub fn unknown(text: impl Into<String>) -> Self {
@@ -49,7 +59,7 @@ impl Verdict {
 impl From<Refusal> for Verdict {
     fn from(refusal: Refusal) -> Self {
         let reason = Some((refusal.extended_error().into(), refusal.to_string()));
-        Self { rcode: refusal.rcode(), reason }
+        Self { reason, ..Self::of(refusal.rcode()) }
     }
 }
 
@@ -63,6 +73,7 @@ pub(super) struct Gateway {
     key: Option<RegistrarKey>,
     signs_plain: bool,
     errands: Mutex<Errands>,
+    older_sites: OlderSites,
 }
 
 /// Connections to all sites, and a bound on the updates that wait for them.
@@ -84,7 +95,8 @@ impl Gateway {
         let (own, relayed) =
             (Lane::new(client.sibling(cluster), LANE_KIB), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
-        Self { own, relayed, origin, key, signs_plain, errands }
+        let older_sites = OlderSites::new(cluster);
+        Self { own, relayed, origin, key, signs_plain, errands, older_sites }
     }
 
     /// None if `message` can take nothing of any quota.
@@ -108,13 +120,18 @@ impl Gateway {
     ) -> Verdict {
         let message = tsig.map_or(message, |tsig| &tsig.message);
         let deadline = Instant::now() + PATIENCE;
-        match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin) {
+        let verdict = match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin)
+        {
             Ok(update) => self.relayed.submit(&update, from, deadline, room).await,
             Err(Refusal::Unsigned) => {
                 self.sign_and_submit(message, tsig, from, deadline, room).await
             }
             Err(refusal) => refusal.into(),
+        };
+        if let Some((Wait::OlderSites, _)) = verdict.wait {
+            self.older_sites.report();
         }
+        verdict
     }
 
     async fn sign_and_submit(
@@ -167,14 +184,16 @@ impl Lane {
         let Ok(_place) = self.room_kib.try_acquire_many(size_kib(update) as u32) else {
             return busy();
         };
-        let (outcome, receipt) = self.client.submit_for_receipt(update, deadline).await;
+        let due_at = Instant::now() + REPEAT_WAIT;
+        let (outcome, receipt) = self.client.decide(update, deadline).await;
+        let wait = receipt.as_ref().and_then(|it| Some((update.wait_after(it)?, due_at)));
         let code = receipt.as_ref().map_or(0, |it| it.extended_error);
         let _only_once = receipt.and_then(|it| it.room()).map(|left| room.set(left));
         match outcome {
-            Outcome::Saved { .. } => Verdict { rcode: Rcode::NOERROR, reason: None },
+            Outcome::Saved { .. } => Verdict { wait, ..Verdict::of(Rcode::NOERROR) },
             Outcome::Refused { rcode, reason, .. } => {
                 let reason = reason.or((code != 0).then(String::new));
-                Verdict { rcode, reason: reason.map(|text| (code.into(), text)) }
+                Verdict { reason: reason.map(|text| (code.into(), text)), ..Verdict::of(rcode) }
             }
             Outcome::Unknown { until, reason } => {
                 let has_expired = until <= std::time::SystemTime::now();

@@ -14,6 +14,7 @@ mod inquiry;
 mod line;
 mod marked;
 mod metrics;
+mod older_sites;
 mod relay;
 mod signed;
 mod signers;

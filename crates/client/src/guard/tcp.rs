@@ -3,9 +3,10 @@
 
 use super::{Sender, arrival::Backlog, errands::AMBIGUOUS, gateway::Room, worker::Worker};
 use domain::base::iana::Rcode;
-use futures::{StreamExt, future::OptionFuture, stream};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::FuturesUnordered};
 use septet_server::{
-    BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, Sequencer, Slot, uptime,
+    BEHIND_UNKNOWN, Capacity, Entrance, Limits, Listener, Place, REPEAT_WAIT, Sequencer, Slot,
+    uptime,
 };
 use std::{io, net, sync::Arc, time::Duration};
 use tokio::{
@@ -19,6 +20,8 @@ use tokio::{
 const SPARE_TCP_PLACES: usize = 1_024;
 /// Messages of one connection that are worked on at once.
 const MAX_PIPELINED: usize = 32;
+/// Replies of one connection that only wait. With more, it is not read.
+const MAX_WITHHELD: usize = 1_024;
 /// For a whole message to come in, or to go out (RFC 7766 section 6.2.3).
 const TCP_IDLE: Duration = Duration::from_secs(10);
 /// How long a client has to take its last replies and close.
@@ -90,35 +93,52 @@ async fn converse(
     let respond = |(message, from, place): (Vec<u8>, _, _)| {
         let in_order = sequencer.enter(&message, worker.claim(&message));
         let is_late_copy = !in_order.is_last() && worker.signs_anew(&message);
+        // It was signed before it came, however long it is held back here.
+        let is_over_at = Instant::now() + REPEAT_WAIT;
         async move {
-            let replies = match worker.transfer(&message).await {
-                Some(mut it) => stream::poll_fn(move |task| it.poll_recv(task)).left_stream(),
-                None => {
-                    let reply = respond_in_turn(worker, &message, from, (in_order, is_late_copy));
-                    stream::iter(reply.await).right_stream()
-                }
-            };
-            (replies, place)
+            if let Some(mut it) = worker.transfer(&message).await {
+                return (
+                    stream::poll_fn(move |task| it.poll_recv(task)).left_stream(),
+                    place,
+                    None,
+                );
+            }
+            let in_turn = respond_in_turn(worker, &message, from, (in_order, is_late_copy));
+            let (reply, due_at) = in_turn.await.unzip();
+            (
+                stream::iter(reply).right_stream(),
+                place,
+                due_at.flatten().map(|at| at.min(is_over_at)),
+            )
         }
     };
+    let (mut withheld, mut has_ended) = (FuturesUnordered::new(), false);
     let mut replies = messages.map(respond).buffer_unordered(MAX_PIPELINED).boxed();
-    loop {
+    while !(has_ended && withheld.is_empty()) {
         let spent_at = sequencer.spent_at().filter(|_| !reading.is_aborted());
         if spent_at.is_some_and(|at| at <= Instant::now()) {
             reading.abort();
         }
-        tokio::select! {
+        let may_go_on = !has_ended && withheld.len() < MAX_WITHHELD;
+        let (mut messages, _place) = tokio::select! {
             biased;
-            next = replies.next() => match next {
-                Some((mut messages, _place)) => {
-                    while let Some(reply) = messages.next().await {
-                        let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
-                        timeout(TCP_IDLE, writer.write_all(&frame)).await??;
-                    }
+            Some(messages) = withheld.next() => (messages, None),
+            next = replies.next(), if may_go_on => match next {
+                Some((messages, place, None)) => (messages, Some(place)),
+                Some((messages, _, Some(due_at))) => {
+                    withheld.push(sleep_until(due_at).map(move |()| messages));
+                    continue;
                 }
-                None => break,
+                None => {
+                    has_ended = true;
+                    continue;
+                }
             },
-            Some(()) = OptionFuture::from(spent_at.map(sleep_until)) => {}
+            Some(()) = OptionFuture::from(spent_at.map(sleep_until)) => continue,
+        };
+        while let Some(reply) = messages.next().await {
+            let frame = [&(reply.len() as u16).to_be_bytes(), &reply[..]].concat();
+            timeout(TCP_IDLE, writer.write_all(&frame)).await??;
         }
     }
     // Closing with input unread would reset the connection, and replies on their way could be lost.
@@ -132,18 +152,18 @@ async fn respond_in_turn(
     message: &[u8],
     from: Sender,
     (place, is_late_copy): (Place, bool),
-) -> Option<Vec<u8>> {
+) -> Option<(Vec<u8>, Option<Instant>)> {
     let room = Room::new();
     // It may be meant to take effect again, after an update that the gateway has not yet seen.
     let obstacle = match is_late_copy {
         true => Some(AMBIGUOUS),
         false => (!place.turn().await).then_some(BEHIND_UNKNOWN),
     };
-    let reply = worker.respond(message, from, &room, obstacle).await?;
+    let (reply, due_at) = worker.respond(message, from, &room, obstacle).await?;
     if obstacle.is_some() {
-        return Some(reply);
+        return Some((reply, due_at));
     }
     let has_outcome = reply.get(3).is_some_and(|flags| flags & 0xf != Rcode::SERVFAIL.to_int());
     place.leave_with(has_outcome, room.into_inner());
-    Some(reply)
+    Some((reply, due_at))
 }

@@ -25,7 +25,7 @@ use tokio::{
     io::Interest,
     net::UdpSocket as Watched,
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 
 /// For each worker. A datagram takes one place, and one more for each KiB.
@@ -183,9 +183,11 @@ impl Desk {
         };
         // The runtime would move a future of this size several times.
         tokio::spawn(Box::pin(async move {
-            if let Some(reply) = desk.worker.respond(&message, sender, &Room::new(), None).await {
-                let _ = desk.replies.send((peer, reply, place));
+            let (reply, due_at) = desk.worker.respond(&message, sender, &Room::new(), None).await?;
+            if let Some(due_at) = due_at {
+                sleep_until(due_at).await;
             }
+            desk.replies.send((peer, reply, place)).ok()
         }));
         true
     }

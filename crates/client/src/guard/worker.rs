@@ -177,19 +177,19 @@ impl Worker {
             && query.name() == self.core.trust.origin.as_slice()
     }
 
-    /// None if the right reply is silence. With an `obstacle`, the reply is SERVFAIL with that text.
+    /// The reply, and until when it must wait at most. None if the right reply is silence. With an `obstacle`, the reply is SERVFAIL with that text.
     pub async fn respond(
         &self,
         message: &[u8],
         from: Sender,
         room: &Room,
         obstacle: Option<&str>,
-    ) -> Option<Vec<u8>> {
-        let transport = from.transport();
+    ) -> Option<(Vec<u8>, Option<Instant>)> {
+        let (transport, mut due_at) = (from.transport(), None);
         let query = &Query::parse(message)?;
         let signed = match tsig::check(&self.core.tsig_key.0, message, query) {
             Ok(signed) => signed.map(Box::new),
-            Err(rejected) => return Some(rejected.reply),
+            Err(rejected) => return Some((rejected.reply, None)),
         };
         let reply = match query.kind() {
             _ if let Some(text) = obstacle => {
@@ -223,16 +223,17 @@ impl Worker {
             Kind::Error(rcode) => failure(query, rcode, None),
             Kind::Update if query.has_later_edns() => failure(query, OptRcode::BADVERS, None),
             Kind::Update => {
-                let Verdict { rcode, reason } =
+                let Verdict { rcode, reason, wait } =
                     Box::pin(self.core.gateway.pass_on(message, signed.as_deref(), from, room))
                         .await;
+                due_at = wait.map(|(_, until)| until);
                 let reason = reason.as_ref().map(|(code, text)| (*code, &text[..]));
                 failure(query, rcode.into(), reason)
             }
         };
         match signed {
-            Some(signed) => Some(signed.signer.sign_reply(reply, query, transport)),
-            None => Some(reply),
+            Some(signed) => Some((signed.signer.sign_reply(reply, query, transport), due_at)),
+            None => Some((reply, due_at)),
         }
     }
 

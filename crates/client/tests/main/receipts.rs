@@ -169,7 +169,9 @@ fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
                 acknowledgment::Room::of(1 << (number % 40)).with_deletions(1 << (number % 17))
             })
         };
-        let findings = Vec::from_iter((0..count).map(|number| (finding(number), room(number))));
+        let must_wait = |number: u32| (number % 5 < 2).then_some(number.is_multiple_of(5));
+        let remarks = |it| acknowledgment::Remarks { room: room(it), must_wait: must_wait(it) };
+        let findings = Vec::from_iter((0..count).map(|number| (finding(number), remarks(number))));
         let signatures = Finding::sign_all(&findings, 3, &key);
         assert_eq!(signatures.len(), findings.len());
         for (number, signature) in (0..).zip(&signatures) {
@@ -177,6 +179,7 @@ fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
             assert!(holds(finding(number)) && !holds(finding(number ^ 1)));
             assert!(!holds(Finding { rcode: 0, ..finding(number) }));
             assert_eq!(signature.room(), room(number));
+            assert_eq!(signature.must_wait(), must_wait(number));
         }
     }
 }
@@ -213,7 +216,8 @@ fn what_is_signed_is_what_the_document_says() {
         [&identity(3, 1).sign(&message).to_bytes()[..], &[1, 0, 0, 0], &leaves[1]].concat();
 
     let signature =
-        Finding::sign_all(&[(finding(0), None), (finding(1), None)], 3, &identity(3, 1)).remove(0);
+        Finding::sign_all(&[0, 1].map(|it| (finding(it), Default::default())), 3, &identity(3, 1))
+            .remove(0);
     let signed = Acknowledgment { signature, roster: seal(&FIRST, Claim::default()) };
     let bytes = borsh::to_vec(&signed).unwrap();
     assert_eq!((&bytes[..100], bytes.len()), (&expected[..], 100 + 157 + 4 + 4 * 32));

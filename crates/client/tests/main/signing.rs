@@ -47,6 +47,8 @@ pub struct Voice {
     pub roster: SealedRoster,
     /// What it says is left of any quota.
     pub room_bytes: i64,
+    /// What it says to a client that waits itself. An earlier release says nothing.
+    pub must_wait: Option<bool>,
 }
 
 impl Voice {
@@ -54,7 +56,13 @@ impl Voice {
     pub fn new(site: u8, incarnations: &[u8], height: u64) -> Self {
         let claim = Claim { height, time_ms: now_ms(), whole: true, ..Claim::default() };
         let key = identity(site, incarnations[usize::from(site) - 1]);
-        Self { site, key, roster: seal(incarnations, claim), room_bytes: i64::MAX }
+        Self {
+            site,
+            key,
+            roster: seal(incarnations, claim),
+            room_bytes: i64::MAX,
+            must_wait: Some(false),
+        }
     }
 
     /// Its reply to `message`, framed for TCP.
@@ -63,7 +71,9 @@ impl Voice {
         let update = acknowledgment::digest(&update);
         let finding =
             Finding { zone_key: zone_key(), update, rcode: rcode.to_int(), extended_error };
-        let said = [(finding, Some(Room::of(self.room_bytes)))];
+        let must_wait = self.must_wait.filter(|_| acknowledgment::waits_itself(message));
+        let room = Some(Room::of(self.room_bytes));
+        let said = [(finding, acknowledgment::Remarks { room, must_wait })];
         let signature = Finding::sign_all(&said, self.site, &self.key).remove(0);
         let signed = borsh::to_vec(&Acknowledgment { signature, roster: self.roster.clone() });
         let error = [&extended_error.to_be_bytes(), text.as_bytes()].concat();

@@ -11,7 +11,11 @@ use septet_zone::{Name, Seal, ZoneKey, answer::Query, proof::roster_digest, trie
 /// the range for local use (RFC 6891 section 9).
 pub const OPTION: u16 = 65_302;
 
-/// So that a reply fits into 1232 bytes. Two of them may be a [`Room`].
+/// An empty option beside an enclosed update that [may be made twice](super::Request::may_be_made_twice).
+/// It asks for the reply at once, with the site's word on whether it [must wait](Remarks::must_wait).
+pub const WAITS_ITSELF_OPTION: u16 = 65_303;
+
+/// So that a reply fits into 1232 bytes. Three of them may be [`Remarks`].
 const MAX_PATH_HASHES: usize = 10;
 
 static UPDATE: Purpose = Purpose::new("septet 1 acknowledged update");
@@ -64,15 +68,38 @@ impl Room {
 
     /// The first entry of the path.
     fn sibling(self) -> Hash {
-        std::array::from_fn(|k| *Self::LABEL.get(k).unwrap_or(&self.power))
+        labelled(Self::LABEL, self.power)
     }
 
     /// The second entry of the path, unless the brake is far.
     fn brake_sibling(self) -> Option<Hash> {
-        let sibling =
-            std::array::from_fn(|k| *Self::BRAKE_LABEL.get(k).unwrap_or(&self.brake_bits));
+        let sibling = labelled(Self::BRAKE_LABEL, self.brake_bits);
         (self.brake_bits < Self::FAR_BRAKE_BITS).then_some(sibling)
     }
+}
+
+/// What a site signs besides a [`Finding`], as labelled entries at the start of its path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Remarks {
+    /// It is told only under a lease.
+    pub room: Option<Room>,
+    /// Whether the update's sender may learn its outcome only a second after the update came (Rule 3.6).
+    /// It is told only to a client that [waits itself](WAITS_ITSELF_OPTION).
+    pub must_wait: Option<bool>,
+}
+
+impl Remarks {
+    const WAIT_LABEL: &[u8; 31] = b"septet 1 the sender has to wait";
+    const MAX_ENTRIES: usize = 3;
+
+    fn entries(self) -> [Option<Hash>; Self::MAX_ENTRIES] {
+        let wait = self.must_wait.map(|it| labelled(Self::WAIT_LABEL, it.into()));
+        [self.room.map(Room::sibling), self.room.and_then(Room::brake_sibling), wait]
+    }
+}
+
+fn labelled(label: &[u8; 31], byte: u8) -> Hash {
+    std::array::from_fn(|k| *label.get(k).unwrap_or(&byte))
 }
 
 /// What a replica says of an update.
@@ -98,26 +125,30 @@ impl Finding {
 
     /// The signature of `site` on this finding alone.
     pub fn sign(&self, site: Site, voting_key: &SigningKey) -> TreeSignature {
-        Self::sign_all(&[(*self, None)], site, voting_key).pop().expect("there is one for each")
+        Self::sign_all(&[(*self, Remarks::default())], site, voting_key)
+            .pop()
+            .expect("there is one for each")
     }
 
     /// The signature of `site` on each of `findings`, for one Ed25519 signature in all, or for one
     /// in each 512.
     pub fn sign_all(
-        findings: &[(Self, Option<Room>)],
+        findings: &[(Self, Remarks)],
         site: Site,
         voting_key: &SigningKey,
     ) -> Vec<TreeSignature> {
         let mut signatures = Vec::with_capacity(findings.len());
-        let brake = |(_, room): &(Self, Option<Room>)| room.and_then(Room::brake_sibling);
-        let room_hashes = 1 + usize::from(findings.iter().any(|it| brake(it).is_some()));
-        for findings in findings.chunks(1 << (MAX_PATH_HASHES - room_hashes)) {
+        let entries = |(_, remarks): &(Self, Remarks)| remarks.entries();
+        let is_used = |k: &usize| *k == 0 || findings.iter().any(|it| entries(it)[*k].is_some());
+        let used = Vec::from_iter((0..Remarks::MAX_ENTRIES).filter(is_used));
+        for findings in findings.chunks(1 << (MAX_PATH_HASHES - used.len())) {
             let encoded = Vec::from_iter(findings.iter().map(|(finding, _)| finding.encoded()));
             let leaves = LEAF.hash_each(encoded.iter().map(|it| &it[..]));
-            let rooms = findings.iter().map(|(_, room)| room.map(Room::sibling));
-            let with_quotas = parents(leaves.iter().copied().zip(rooms));
-            let mut levels =
-                vec![parents(with_quotas.iter().copied().zip(findings.iter().map(brake)))];
+            let remarks = Vec::from_iter(findings.iter().map(entries));
+            let with_entry = |nodes: Vec<Hash>, k: &usize| {
+                parents(nodes.iter().copied().zip(remarks.iter().map(|it| it[*k])))
+            };
+            let mut levels = vec![used.iter().fold(leaves, with_entry)];
             while let Some(level) = levels.last().filter(|level| level.len() > 1) {
                 levels.push(parents(level.chunks(2).map(|pair| (pair[0], pair.get(1).copied()))));
             }
@@ -125,13 +156,8 @@ impl Finding {
             let signature = voting_key.sign(&signed_bytes(site, root)).to_bytes();
             signatures.extend((0..findings.len()).map(|leaf| {
                 let siblings = (0..).zip(&levels).map(|(up, level)| level.get((leaf >> up) ^ 1));
-                let room = findings[leaf].1.map(Room::sibling);
-                let mut path = Vec::with_capacity(levels.len());
-                path.extend(
-                    room.into_iter()
-                        .chain(brake(&findings[leaf]))
-                        .chain(siblings.flatten().copied()),
-                );
+                let mut path = Vec::with_capacity(levels.len() + used.len());
+                path.extend(remarks[leaf].iter().flatten().chain(siblings.flatten()));
                 TreeSignature { signature, path }
             }));
         }
@@ -180,6 +206,12 @@ impl TreeSignature {
         let power = self.path.first()?.strip_prefix(Room::LABEL)?[0];
         let brake = self.path.get(1).and_then(|it| it.strip_prefix(Room::BRAKE_LABEL));
         Some(Room { power, brake_bits: brake.map_or(Room::FAR_BRAKE_BITS, |bits| bits[0]) })
+    }
+
+    /// See [`Remarks::must_wait`]. An earlier release never says.
+    pub fn must_wait(&self) -> Option<bool> {
+        let mut entries = self.path.iter().take(Remarks::MAX_ENTRIES);
+        Some(entries.find_map(|it| it.strip_prefix(Remarks::WAIT_LABEL))? != [0])
     }
 }
 
@@ -298,17 +330,34 @@ pub fn asked_for(message: &Bytes) -> Option<Bytes> {
     Some(if enclosed.is_empty() { message.clone() } else { Bytes::copy_from_slice(enclosed) })
 }
 
+/// Whether `message` has the [`WAITS_ITSELF_OPTION`].
+pub fn waits_itself(message: &[u8]) -> bool {
+    let Some(query) = Query::parse(message) else { return false };
+    query.edns().is_some_and(|it| it.options().any(|(code, _)| code == WAITS_ITSELF_OPTION))
+}
+
 /// A message that asks for the acknowledgment of `update`, which was signed without [`OPTION`]
 /// and so cannot be given one. `update` is within the size limit.
 pub fn enclose(update: &[u8], message_id: u16) -> Vec<u8> {
+    with_options(message_id, &[(OPTION, update)])
+}
+
+/// The same, with the [`WAITS_ITSELF_OPTION`].
+pub fn enclose_and_wait(update: &[u8], message_id: u16) -> Vec<u8> {
+    with_options(message_id, &[(OPTION, update), (WAITS_ITSELF_OPTION, &[])])
+}
+
+fn with_options(message_id: u16, options: &[(u16, &[u8])]) -> Vec<u8> {
     const UPDATE_WITH_ONE_ADDITIONAL: [u8; 10] = [0x28, 0, 0, 0, 0, 0, 0, 0, 0, 1];
     const OPT_FOR_1232_BYTES: [u8; 9] = [0, 0, 41, 0x04, 0xd0, 0, 0, 0, 0];
     let mut message = message_id.to_be_bytes().to_vec();
     message.put_slice(&UPDATE_WITH_ONE_ADDITIONAL);
     message.put_slice(&OPT_FOR_1232_BYTES);
-    message.put_u16(4 + update.len() as u16);
-    message.put_u16(OPTION);
-    message.put_u16(update.len() as u16);
-    message.put_slice(update);
+    message.put_u16(options.iter().map(|(_, data)| 4 + data.len()).sum::<usize>() as u16);
+    for (code, data) in options {
+        message.put_u16(*code);
+        message.put_u16(data.len() as u16);
+        message.put_slice(data);
+    }
     message
 }

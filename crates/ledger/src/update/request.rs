@@ -185,6 +185,11 @@ impl Request {
             && matches!(expiration.wrapping_sub(inception), OF_NSUPDATE_S | OF_A_GUARD_FOR_TSIG_S)
     }
 
+    /// False if it only tests prerequisites.
+    pub fn has_changes(&self) -> bool {
+        self.0.bytes[8..10] != [0, 0]
+    }
+
     /// When it was signed, as a Unix time. If it does not say, that is the latest time at which it can
     /// have been, for a log that has it at `date_s`.
     pub(crate) fn signed_at_s(&self, date_s: u32) -> u32 {

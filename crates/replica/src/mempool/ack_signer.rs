@@ -9,7 +9,7 @@ use ed25519_dalek::SigningKey;
 use septet_follower::{Milestone, Node, runtime::Mutex};
 use septet_ledger::{
     SizeClaim, Version,
-    update::acknowledgment::{self, Acknowledgment, Finding, Room, SealedRoster, TreeSignature},
+    update::acknowledgment::{self, Acknowledgment, Finding, Remarks, SealedRoster, TreeSignature},
 };
 use septet_server::{Exposed, Verdict, tls::ServerKey};
 use septet_threshold::with_clean_stack;
@@ -107,8 +107,8 @@ impl AckSigner {
 
     /// The encoded [`Acknowledgment`] of a statement such as [a fence](acknowledgment::fence_digest).
     pub fn sign_statement(&self, digest: Hash) -> Option<Vec<u8>> {
-        let mut verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
-        self.sign(vec![(digest, None, &mut verdict)]);
+        let mut verdict = Verdict::of(Rcode::NOERROR);
+        self.sign(vec![(digest, Remarks::default(), &mut verdict)]);
         verdict.option.map(|(_, signed)| signed.into())
     }
 
@@ -126,8 +126,8 @@ impl AckSigner {
     }
 
     /// Adds a signature to each verdict that is final, if this incarnation is in force. Each comes
-    /// with the [digest](acknowledgment::digest) of its update, and the room in its quota.
-    pub fn sign(&self, mut verdicts: Vec<(Hash, Option<Room>, &mut Verdict)>) {
+    /// with the [digest](acknowledgment::digest) of its update, and what else is said of it.
+    pub fn sign(&self, mut verdicts: Vec<(Hash, Remarks, &mut Verdict)>) {
         verdicts.retain(|(.., verdict)| verdict.rcode != Rcode::SERVFAIL);
         let Some(version) = self.stored.get().filter(|_| !verdicts.is_empty()) else {
             return;
@@ -135,10 +135,10 @@ impl AckSigner {
         let (site, roster) = (self.node.site, &version.state().affairs.roster);
         let Some(key) = self.keyring.statement_key(site, roster) else { return };
         let zone_key = version.key();
-        let findings = Vec::from_iter(verdicts.iter().map(|(update, room, verdict)| {
+        let findings = Vec::from_iter(verdicts.iter().map(|(update, remarks, verdict)| {
             let extended_error = verdict.reason.as_ref().map_or(0, |(code, _)| *code);
             let rcode = verdict.rcode.to_int();
-            (Finding { zone_key, update: *update, rcode, extended_error }, *room)
+            (Finding { zone_key, update: *update, rcode, extended_error }, *remarks)
         }));
         let signatures = with_clean_stack(|| Finding::sign_all(&findings, site, &key));
         let roster =

@@ -55,6 +55,8 @@ impl Mempool {
             asked_at: self.node.meter.now(),
             give_up_ms: now_ms + OUTCOME_WAIT_MS,
             wants_signature: enclosed.is_some(),
+            waits_itself: enclosed.as_ref().is_some_and(|it| it.len() < bytes.len())
+                && acknowledgment::waits_itself(&bytes),
             stock: None,
             is_first: false,
             owner: None,
@@ -200,7 +202,7 @@ impl Mempool {
             };
             all.map(enter).collect()
         });
-        self.reply(turned_away);
+        self.tell(turned_away);
         answers
     }
 

@@ -42,7 +42,7 @@ use septet_follower::{
 use septet_ledger::{
     CannotVote, Executed, Notice, Rooms, Site, State, Tenure,
     operators::{Action, Mandate, Void},
-    update::acknowledgment::{self, Room},
+    update::acknowledgment::{self, Remarks, Room},
 };
 use septet_protocol::{
     leases::Run,
@@ -50,9 +50,10 @@ use septet_protocol::{
     timing::GOSSIP_PERIOD,
     wire::{Gossip, Round},
 };
-use septet_server::{Reply, View};
+use septet_server::{Reply, Verdict, View};
 use septet_zone::trie::Hash;
 use std::{
+    mem::take,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -166,32 +167,23 @@ impl Mempool {
         }
     }
 
-    /// Tells each sender its answer, as soon as that is [due](StockUpdates::due_at).
-    fn reply(&self, answers: Vec<(Waiter, Fingerprint, Answer)>) {
-        let withhold = |told: (Waiter, Fingerprint, Answer)| {
-            let (waiter, _, answer) = &told;
-            let stock =
-                waiter.stock.as_ref().filter(|_| answer.is_ok() && !is_for_stranger(*answer));
-            match stock.and_then(|it| self.wait_of(it, waiter)) {
-                Some(wait) => self.pool.update(|pool| pool.withhold(told, wait)),
-                None => Some(told),
-            }
-        };
-        self.tell(answers.into_iter().filter_map(withhold).collect());
-    }
-
     /// Those who asked for a signature share one. A replica whose key is no longer in force sends them
     /// to another.
     fn tell(&self, mut answers: Vec<(Waiter, Fingerprint, Answer)>) {
         // A connection that gets all its verdicts together sends them in one packet.
         answers.sort_by_cached_key(|(waiter, ..)| waiter.owner.map(|it| it.0));
-        let mut verdicts = Vec::from_iter(answers.iter().map(|(.., answer)| verdict(*answer)));
+        let mut verdicts = Vec::from_iter(answers.iter().map(|(waiter, _, answer)| Verdict {
+            wait: self.wait_of(waiter, *answer),
+            ..verdict(*answer)
+        }));
         let may_sign = |answer| !is_for_stranger(answer) || self.ack_signer.has_time_for_stranger();
         let mut room = self.room_teller();
         let to_sign =
             answers.iter().zip(&mut verdicts).filter_map(|((waiter, update, answer), verdict)| {
-                (waiter.wants_signature && may_sign(*answer))
-                    .then(|| (*update, room(waiter, *answer), verdict))
+                (waiter.wants_signature && may_sign(*answer)).then(|| {
+                    let must_wait = waiter.waits_itself.then(|| !take(&mut verdict.wait).is_zero());
+                    (*update, Remarks { room: room(waiter, *answer), must_wait }, verdict)
+                })
             });
         self.ack_signer.sign(to_sign.collect());
         for ((waiter, _, answer), mut verdict) in answers.into_iter().zip(verdicts) {
@@ -334,7 +326,7 @@ impl Mempool {
             pool.crowd_out(executed.map_or(&[], |it| &it.crowded_out), final_at)
         });
         let told = crowded_out.into_iter().flat_map(|it| it.answered(Err(Unknown::PoolUsedUp)));
-        self.reply(told.collect());
+        self.tell(told.collect());
     }
 
     /// This replica has entered a term. It holds the leader to what waits here, if that is another site's `chair`.
@@ -440,7 +432,7 @@ impl Mempool {
     }
 
     /// Passes on the updates for which clients wait here, since `nsupdate` tells only one
-    /// replica, tells the answers that have become due, and sends away the clients that have waited too long.
+    /// replica, and sends away the clients that have waited too long.
     async fn tick(&self, ctx: impl Runtime, outbox: &Outbox<Gossip>) {
         let Node { meter, timing, .. } = &*self.node;
         loop {

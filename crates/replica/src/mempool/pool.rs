@@ -59,8 +59,6 @@ pub struct Pool {
     pub errands: Errands,
     /// When the first sender of each update gives up, with the update's number of arrival.
     pub(super) deadlines: BTreeSet<(u64, u64)>,
-    /// Outcomes that [may not yet be told](super::repeats), by the uptime at which they may.
-    withheld: BTreeMap<(Duration, Wait, u64), (Waiter, Fingerprint, Answer)>,
     /// By site, topic, and whether the sender is the site's pending machine.
     pub notices: BTreeMap<(Site, (u8, Site), bool), Notice>,
     /// By the site from which each came, and the site whose hello it is said to be.
@@ -99,15 +97,6 @@ pub struct Pending {
     pub asked_at: Option<Duration>,
 }
 
-/// Why an outcome is not told at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Wait {
-    /// Its sender could sign the bytes of an earlier update again.
-    Needed,
-    /// It takes over a part of the wait that its sender's next update may need.
-    InAdvance,
-}
-
 /// A client that waits for the answer to an update.
 pub struct Waiter {
     /// On the uptime.
@@ -116,6 +105,8 @@ pub struct Waiter {
     pub give_up_ms: u64,
     /// Such a client needs f + 1 signatures, and so sends its update to every site.
     pub wants_signature: bool,
+    /// It [does any waiting itself](septet_ledger::update::acknowledgment::WAITS_ITSELF_OPTION).
+    pub waits_itself: bool,
     /// Its update, once that is known to be one that [may be made twice](Request::may_be_made_twice).
     pub stock: Option<Request>,
     /// Its update is in the pool, and no other client brought it before.
@@ -282,43 +273,22 @@ impl Pool {
         Some(pending)
     }
 
-    /// Keeps an outcome until the first [tick](Self::tick) from `due_at` on. If there is no room, it gives
-    /// what the sender is to be told instead.
-    pub fn withhold(
-        &mut self,
-        told: (Waiter, Fingerprint, Answer),
-        (due_at, wait): (Duration, Wait),
-    ) -> Option<(Waiter, Fingerprint, Answer)> {
-        if self.withheld.len() >= MAX_PENDING {
-            return Some((told.0, told.1, Err(Unknown::Busy)));
-        }
-        self.arrivals += 1;
-        self.withheld.insert((due_at, wait, self.arrivals), told)
-    }
-
-    /// Takes out the outcomes that could be told already.
-    pub fn end_waits_in_advance(&mut self) -> Vec<(Waiter, Fingerprint, Answer)> {
-        let ended = self.withheld.extract_if(.., |(_, wait, _), _| *wait == Wait::InAdvance);
-        ended.map(|(_, told)| told).collect()
-    }
-
     /// Whether a [tick](Self::tick) may have something to do.
     pub fn has_work(&self) -> bool {
         let errands = self.notices.len() + self.hellos.len() + self.mandates.len();
-        errands + self.pending.len() + self.withheld.len() > 0
+        errands + self.pending.len() > 0
             || self.batches.0 != self.batches.1
             || self.oversight.owed_since.is_some()
             || self.oversight.found_fault_at.is_some()
     }
 
-    /// Takes out the clients whose answers are due, and those that have waited too long. `now_ms` is on
+    /// Takes out the clients that have waited too long. `now_ms` is on
     /// the timers' clock, and `now` on the uptime.
     pub fn tick(&mut self, now_ms: u64, now: Duration) -> Vec<(Waiter, Fingerprint, Answer)> {
         // Updates may have become due.
         self.arrivals += 1;
         self.queue.forget_idle(now);
-        let not_due = self.withheld.split_off(&(now, Wait::InAdvance, u64::MAX));
-        let mut late = Vec::from_iter(std::mem::replace(&mut self.withheld, not_due).into_values());
+        let mut late = Vec::new();
         while let Some(&(_, arrival)) = self.deadlines.first().filter(|(ms, _)| *ms <= now_ms) {
             self.deadlines.pop_first();
             let Pending { waiters, fingerprint, .. } =

@@ -186,5 +186,5 @@ pub fn verdict(answer: Answer) -> Verdict {
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
-    Verdict { rcode, reason, option: None }
+    Verdict { reason, ..Verdict::of(rcode) }
 }

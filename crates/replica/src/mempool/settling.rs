@@ -57,7 +57,7 @@ impl Mempool {
             pool.note_published(exposed.height(), signers);
             (pool.settle(&exposed, judged), pool.exposed.replace(exposed))
         });
-        self.reply(settled.into_iter().flat_map(|(it, answer)| it.answered(answer)).collect());
+        self.tell(settled.into_iter().flat_map(|(it, answer)| it.answered(answer)).collect());
         self.node.meter.exposed(height);
     }
 

@@ -35,6 +35,7 @@ fn waiter(wants_signature: bool) -> Waiter {
         asked_at: START,
         give_up_ms: u64::MAX,
         wants_signature,
+        waits_itself: false,
         stock: None,
         is_first: false,
         owner: None,

@@ -11,13 +11,14 @@ mod held;
 mod submitted;
 #[cfg(test)]
 mod tests;
+mod withheld;
 
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -108,26 +109,39 @@ impl<To> Queue<To> {
     fn poll_replies(&self, context: &Context, mut deliver: impl FnMut(To, &[u8])) -> Poll<()> {
         let (mut buffer, mut polled) = ([0; VERDICT_BYTES], Poll::Pending);
         for _ in 0..REPLIES_AT_ONCE {
-            let mut submitted = self.submitted();
-            let Poll::Ready((Open { stub, from, to, .. }, reply)) = submitted.poll_next(context)
-            else {
-                break;
-            };
-            let (has_one_sender, held) =
-                (submitted.standing.is_some(), submitted.last_held.clone());
-            drop(submitted);
-            // Most updates take far less of a quota than they might have, so more of those held back may fit.
-            if let Some(Prospect::Open(stakes)) = held.map(|it| self.updates.prospect(&it)) {
-                self.sequencer.learn_room(&stakes);
+            let Poll::Ready(told) = self.poll_verdict(context) else { return polled };
+            if let Some((Open { stub, to, .. }, verdict)) = told {
+                deliver(to, respond::to_update(&stub, &verdict, &mut buffer));
+                polled = Poll::Ready(());
             }
-            // One sender has nobody to take turns with, and its later updates would pass those that wait.
-            if reply.was_first && reply.verdict.rcode == Rcode::NOERROR && !has_one_sender {
-                self.with_lobby(|lobby| lobby.befriend(from));
-            }
-            deliver(to, respond::to_update(&stub, &reply.verdict, &mut buffer));
-            polled = Poll::Ready(());
+        }
+        if polled.is_pending() {
+            context.waker().wake_by_ref();
         }
         polled
+    }
+
+    /// The next verdict to be told, or None if one has come whose reply must wait.
+    fn poll_verdict(&self, context: &Context) -> Poll<Option<(Open<To>, Verdict)>> {
+        let mut submitted = self.submitted();
+        if let Poll::Ready(due) = submitted.poll_due(context) {
+            return Poll::Ready(Some(due));
+        }
+        let (open, Reply { verdict, was_first }) = ready!(submitted.poll_next(context));
+        // One sender has nobody to take turns with, and its later updates would pass those that wait.
+        let is_friend =
+            was_first && verdict.rcode == Rcode::NOERROR && submitted.standing.is_none();
+        let (from, held) = (open.from, submitted.last_held.clone());
+        let told = submitted.withhold(open, verdict);
+        drop(submitted);
+        // Most updates take far less of a quota than they might have, so more of those held back may fit.
+        if let Some(Prospect::Open(stakes)) = held.map(|it| self.updates.prospect(&it)) {
+            self.sequencer.learn_room(&stakes);
+        }
+        if is_friend {
+            self.with_lobby(|lobby| lobby.befriend(from));
+        }
+        Poll::Ready(told)
     }
 }
 
@@ -163,7 +177,7 @@ impl<To> Intake<To> {
 
     /// False if there is no room for it among the unchecked updates.
     pub fn offer(&self, message: &[u8], from: IpAddr, to: To) -> bool {
-        let waiting = Waiting { message: Bytes::copy_from_slice(message), from, to };
+        let waiting = Waiting::new(message, from, to);
         let has_room = self
             .queue
             .with_lobby(|lobby| lobby.enter(from, message.len() + OVERHEAD_BYTES, waiting));
@@ -179,11 +193,11 @@ impl<To> Intake<To> {
         let is_next = submitted.queued == 0 && !submitted.is_in_rush() && !submitted.is_full();
         let may_pass = is_next && submitted.sends_to_all && submitted.may_join_batch();
         let Some(batches) = self.queue.updates.batches().filter(|_| may_pass) else { return false };
-        let message = Bytes::copy_from_slice(message);
-        if self.queue.updates.prospect(&message) != Prospect::SentToAll {
+        let waiting = Waiting::new(message, from, to);
+        if self.queue.updates.prospect(&waiting.message) != Prospect::SentToAll {
             return false;
         }
-        let (message, reply) = submitted.insert(Waiting { message, from, to }, None, true);
+        let (message, reply) = submitted.insert(waiting, None, true);
         drop(submitted);
         batches.submit(message, reply);
         true
@@ -197,6 +211,11 @@ impl<To> Intake<To> {
     /// No verdict is waited for any more.
     pub fn close(&self) {
         self.queue.submitted().close(Verdict::stopping);
+    }
+
+    /// No reply waits any more. Those that would have say SERVFAIL.
+    pub fn cut_waits_short(&self) {
+        self.queue.submitted().give_up_withheld(Verdict::stopping);
     }
 }
 
@@ -214,7 +233,17 @@ impl<To: Send + 'static> Clerk<To> {
         self
     }
 
-    /// Also passes each reply to `deliver` as soon as its verdict is in.
+    /// As [`Self::run`]. Once `stop` resolves, it does as [`Intake::cut_waits_short`].
+    pub async fn run_until(self, stop: impl Future<Output = ()>, deliver: impl FnMut(To, Vec<u8>)) {
+        let (queue, mut running) = (self.queue.clone(), pin!(self.run(deliver)));
+        tokio::select! {
+            () = &mut running => return,
+            () = stop => queue.submitted().give_up_withheld(Verdict::stopping),
+        }
+        running.await
+    }
+
+    /// Also passes each reply to `deliver` as soon as it is due.
     pub async fn run(self, mut deliver: impl FnMut(To, Vec<u8>)) {
         let (queue, mut submitting) = (self.queue.clone(), pin!(self.submit_all().fuse()));
         let mut has_ended = false;

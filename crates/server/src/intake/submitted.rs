@@ -8,12 +8,14 @@ use bytes::Bytes;
 use domain::base::iana::Rcode;
 use septet_zone::answer::Query;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
-use crate::Slot;
+use super::withheld::Withheld;
 use crate::mailbox::{Awaited, Reply, ReplyTo};
 use crate::rush::ThrottleState;
 use crate::sequencer::Place;
 use crate::verdict::Verdict;
+use crate::{REPEAT_WAIT, Slot};
 
 /// More of one connection get SERVFAIL. Pausing instead would make queries wait behind them.
 const MAX_WAITING_UPDATES: usize = 16_384;
@@ -26,6 +28,14 @@ pub struct Waiting<To> {
     pub message: Bytes,
     pub from: IpAddr,
     pub to: To,
+    /// When it was read from its socket.
+    pub came_at: Instant,
+}
+
+impl<To> Waiting<To> {
+    pub fn new(message: &[u8], from: IpAddr, to: To) -> Self {
+        Self { message: Bytes::copy_from_slice(message), from, to, came_at: Instant::now() }
+    }
 }
 
 /// What is kept of an update until its reply.
@@ -34,6 +44,7 @@ pub struct Open<To> {
     pub stub: SmallVec<[u8; 48]>,
     pub from: IpAddr,
     pub to: To,
+    came_at: Instant,
     place: Option<Place>,
     /// It was taken for genuine and new.
     is_taken: bool,
@@ -41,6 +52,7 @@ pub struct Open<To> {
 
 pub struct Submitted<To> {
     awaited: Awaited<Open<To>>,
+    withheld: Withheld<(Open<To>, Verdict)>,
     /// How many more have been offered, and are still with the clerk.
     pub queued: usize,
     /// These are None if it serves many senders, whom it cannot make wait for one.
@@ -60,17 +72,27 @@ impl<To> Submitted<To> {
     pub fn new() -> Self {
         let (queued, standing, slot, proven, sends_to_all, last_held, is_closed) =
             Default::default();
-        let awaited = Awaited::new();
-        Self { awaited, queued, standing, slot, proven, sends_to_all, last_held, is_closed }
+        let (awaited, withheld) = (Awaited::new(), Withheld::new());
+        Self {
+            awaited,
+            withheld,
+            queued,
+            standing,
+            slot,
+            proven,
+            sends_to_all,
+            last_held,
+            is_closed,
+        }
     }
 
     /// The updates that have had no reply.
     pub fn unanswered(&self) -> usize {
-        self.queued + self.awaited.len()
+        self.queued + self.awaited.len() + self.withheld.len()
     }
 
     pub fn is_full(&self) -> bool {
-        self.standing.is_some() && self.awaited.len() >= MAX_WAITING_UPDATES
+        self.standing.is_some() && self.awaited.len() + self.withheld.len() >= MAX_WAITING_UPDATES
     }
 
     pub fn is_in_rush(&self) -> bool {
@@ -85,7 +107,7 @@ impl<To> Submitted<To> {
     /// Gives the message back.
     pub fn insert(
         &mut self,
-        Waiting { message, from, to }: Waiting<To>,
+        Waiting { message, from, to, came_at }: Waiting<To>,
         place: Option<Place>,
         is_taken: bool,
     ) -> (Bytes, ReplyTo) {
@@ -96,7 +118,7 @@ impl<To> Submitted<To> {
         let mut stub = SmallVec::new();
         let query = Query::parse(&message).expect("it was parsed when it came");
         query.stub(|part| stub.extend_from_slice(part));
-        (message, self.awaited.insert(Open { stub, from, to, place, is_taken }))
+        (message, self.awaited.insert(Open { stub, from, to, came_at, place, is_taken }))
     }
 
     /// All that have no verdict get this one, and no further update joins a batch.
@@ -106,12 +128,38 @@ impl<To> Submitted<To> {
         }
     }
 
+    /// The replies that wait give way to this verdict.
+    pub fn give_up_withheld(&mut self, verdict: impl Fn() -> Verdict) {
+        self.withheld.give_up(|(_, withheld)| *withheld = verdict());
+    }
+
+    /// Gives the update and its verdict back, unless [the reply must wait](Self::poll_due).
+    ///
+    /// Rule: an update was signed before it came. So its wait counts from then, however long it was held back.
+    pub fn withhold(&mut self, open: Open<To>, verdict: Verdict) -> Option<(Open<To>, Verdict)> {
+        if verdict.wait.is_zero() {
+            return Some(self.tell((open, verdict)));
+        }
+        let due_at = (Instant::now() + verdict.wait).min(open.came_at + REPEAT_WAIT);
+        self.withheld.push(due_at, (open, verdict));
+        None
+    }
+
+    /// The next reply whose wait is over.
+    pub fn poll_due(&mut self, context: &Context) -> Poll<(Open<To>, Verdict)> {
+        self.withheld.poll_next(context).map(|due| self.tell(due))
+    }
+
+    fn tell(&self, told: (Open<To>, Verdict)) -> (Open<To>, Verdict) {
+        self.slot.iter().filter(|_| told.0.is_taken).for_each(|it| it.update_decided());
+        told
+    }
+
     /// The next update whose verdict is in. Those that are held back behind it may then go.
     pub fn poll_next(&mut self, context: &Context) -> Poll<(Open<To>, Reply)> {
         let (mut open, reply) = ready!(self.awaited.poll_next(context));
         let Reply { verdict, was_first } = &reply;
         open.place.take().into_iter().for_each(|it| it.leave(verdict.rcode != Rcode::SERVFAIL));
-        self.slot.iter().filter(|_| open.is_taken).for_each(|it| it.update_decided());
         self.proven = match self.proven {
             _ if *was_first && self.slot.is_some() => Some(COPIES_WHILE_PROVEN),
             // Being turned away says nothing against a sender, and must stay cheap.

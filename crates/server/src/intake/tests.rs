@@ -3,7 +3,7 @@ use tokio::sync::oneshot;
 use super::submitted::COPIES_WHILE_PROVEN;
 use super::*;
 use crate::sequencer::{Stakes, tests::deleting};
-use crate::{Batches, KEY_MAY_COME, ReplyTo};
+use crate::{Batches, KEY_MAY_COME, REPEAT_WAIT, ReplyTo};
 
 impl Updates for Verdict {
     fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
@@ -16,7 +16,7 @@ struct Saver;
 
 impl Updates for Saver {
     fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
-        let saved = Verdict { rcode: Rcode::NOERROR, reason: None, option: None };
+        let saved = Verdict::of(Rcode::NOERROR);
         tokio::task::yield_now().map(|()| saved).boxed()
     }
 }
@@ -44,7 +44,7 @@ impl Updates for mpsc::UnboundedSender<oneshot::Sender<Rcode>> {
     fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
         let (sender, rcode) = oneshot::channel();
         self.send(sender).unwrap();
-        rcode.map(|it| Verdict { rcode: it.unwrap(), reason: None, option: None }).boxed()
+        rcode.map(|it| Verdict::of(it.unwrap())).boxed()
     }
 
     /// The quota has room for three small updates.
@@ -114,7 +114,7 @@ struct Copies(Rcode, AtomicUsize);
 
 impl Updates for Copies {
     fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
-        Verdict { rcode: self.0, reason: None, option: None }.submit(message)
+        Verdict::of(self.0).submit(message)
     }
 
     fn batches(&self) -> Option<&dyn Batches> {
@@ -125,7 +125,7 @@ impl Updates for Copies {
 impl Batches for Copies {
     fn submit(&self, _: Bytes, reply: ReplyTo) {
         self.1.fetch_add(1, Relaxed);
-        reply.send(Verdict { rcode: self.0, reason: None, option: None }.into());
+        reply.send(Verdict::of(self.0).into());
     }
 }
 
@@ -155,7 +155,7 @@ async fn a_connection_rests_after_a_forgery_of_any_date() {
     let update = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01";
     let dated_ahead = Some((0, KEY_MAY_COME.to_owned()));
     for (rcode, reason) in [(Rcode::NOTAUTH, None), (Rcode::SERVFAIL, dated_ahead)] {
-        let verdict = Arc::new(Verdict { rcode, reason, option: None });
+        let verdict = Arc::new(Verdict { reason, ..Verdict::of(rcode) });
         let (intake, clerk) = Intake::new(verdict, Networks::default());
         let clerk = clerk.in_rush(&Rush::default());
         (0..3).for_each(|_| assert!(intake.offer(update, [0; 4].into(), ())));
@@ -182,4 +182,59 @@ fn an_update_that_is_held_back_holds_up_no_other_of_its_connection() {
     run();
     drop(clerk);
     assert_eq!(answered, ["pen"]);
+}
+
+/// Saves each update at once, with a reply that must wait for as long as any can. It counts them.
+struct Delayer(AtomicUsize);
+
+impl Updates for Delayer {
+    fn submit(&self, message: Bytes) -> BoxFuture<'static, Verdict> {
+        self.0.fetch_add(1, Relaxed);
+        Verdict { wait: 1_000 * REPEAT_WAIT, ..Verdict::of(Rcode::NOERROR) }.submit(message)
+    }
+}
+
+/// So many updates of one name, on one connection to a [`Delayer`].
+fn of_one_name(count: u16) -> (Arc<Delayer>, Intake<()>, Clerk<()>) {
+    let site = Arc::new(Delayer(AtomicUsize::new(0)));
+    let (intake, clerk) = Intake::new(site.clone(), Networks::default());
+    for id in 0..count {
+        let update = [&id.to_be_bytes(), &deleting(&["ink"])[2..]].concat();
+        assert!(intake.offer(&update, [0; 4].into(), ()));
+    }
+    (site, intake, clerk.in_rush(&Rush::default()))
+}
+
+/// H49.
+#[tokio::test]
+async fn a_reply_that_waits_holds_up_no_later_update_of_its_name() {
+    let (began, (site, _, clerk)) = (Instant::now(), of_one_name(5));
+    let mut replies = Vec::new();
+    clerk.run(|(), _| replies.push((site.0.load(Relaxed), began.elapsed() >= REPEAT_WAIT))).await;
+    assert_eq!(replies, [(5, true); 5]);
+}
+
+/// H49.
+#[tokio::test]
+async fn a_wait_counts_from_when_its_update_was_read() {
+    let (_, _, clerk) = of_one_name(1);
+    sleep(REPEAT_WAIT).await;
+    let mut codes = Vec::new();
+    let mut clerk = Box::pin(clerk.run(|(), reply| codes.push(reply[3] & 0xf)));
+    assert!((0..10).any(|_| clerk.as_mut().now_or_never().is_some()));
+    drop(clerk);
+    assert_eq!(codes, [0]);
+}
+
+#[tokio::test]
+async fn a_wait_that_is_cut_short_confirms_nothing() {
+    let ((site, _, clerk), mut codes) = (of_one_name(2), Vec::new());
+    let stop = async {
+        while site.0.load(Relaxed) < 2 {
+            tokio::task::yield_now().await;
+        }
+        tokio::task::yield_now().await;
+    };
+    clerk.run_until(stop, |(), reply| codes.push(reply[3] & 0xf)).await;
+    assert_eq!(codes, [2, 2]);
 }

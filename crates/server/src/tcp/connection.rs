@@ -7,6 +7,7 @@ use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -318,6 +319,9 @@ impl<'a> Connection<'a> {
         if phase >= Phase::Closing {
             self.room.close();
             self.intake.close();
+            if !self.service.leaves_updates_to_heir.load(Relaxed) {
+                self.intake.cut_waits_short();
+            }
         }
         let (mut input, mut progress) = (std::mem::take(&mut self.input), false);
         let (unread_bytes, was_filled) = (input.len(), input.len() == input.capacity());

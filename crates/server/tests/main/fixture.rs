@@ -33,14 +33,20 @@ impl Submitted {
     /// Acknowledges it with as many bytes as a signed verdict has.
     pub fn acknowledge(self) {
         let option = Some((65_302, vec![0; 400].into()));
-        let verdict = Verdict { rcode: Rcode::NOERROR, reason: None, option };
+        let verdict = Verdict { option, ..Verdict::of(Rcode::NOERROR) };
+        self.verdict.send(verdict).expect("the server waits for the verdict");
+    }
+
+    /// Acknowledges it with a reply that must wait.
+    pub fn save(self, wait: Duration) {
+        let verdict = Verdict { wait, ..Verdict::of(Rcode::NOERROR) };
         self.verdict.send(verdict).expect("the server waits for the verdict");
     }
 
     pub fn decide(self, rcode: Rcode) {
         let reason = (rcode != Rcode::NOERROR).then(|| (18, "not yours".to_string()));
         self.verdict
-            .send(Verdict { rcode, reason, option: None })
+            .send(Verdict { reason, ..Verdict::of(rcode) })
             .expect("the server waits for the verdict");
     }
 }
@@ -83,9 +89,7 @@ impl Desk {
     fn take(&self, message: Bytes, is_in_batch: bool) -> BoxFuture<'static, Verdict> {
         let (verdict, decided) = oneshot::channel();
         let _ = self.0.send(Submitted { message, is_in_batch, verdict });
-        Box::pin(async {
-            decided.await.unwrap_or(Verdict { rcode: Rcode::FORMERR, reason: None, option: None })
-        })
+        Box::pin(async { decided.await.unwrap_or(Verdict::of(Rcode::FORMERR)) })
     }
 }
 

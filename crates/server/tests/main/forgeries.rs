@@ -27,7 +27,7 @@ impl Updates for SlowChecks {
                 tokio::task::yield_now().await;
             }
             let rcode = if id == REAL { Rcode::NOERROR } else { Rcode::NOTAUTH };
-            Verdict { rcode, reason: None, option: None }
+            Verdict::of(rcode)
         })
     }
 }

@@ -262,6 +262,29 @@ fn known_bug_272_so_are_several() {
     assert_eq!(reply_at_a_handover(2), None);
 }
 
+/// H27. Neither client could be handed to the heir.
+#[test]
+fn the_replies_that_only_wait_are_given_at_a_handover() {
+    let (mut old, clients) = serving(between(1, 2), patient());
+    let mut replies = Vec::new();
+    for client in &clients {
+        for (id, wait_ms) in [(1, 700), (2, 700), (3, 0)] {
+            client.send(&update(id));
+            old.next_update().save(Duration::from_millis(wait_ms));
+        }
+        replies.push(id_and_rcode(&client.receive()));
+    }
+    let limit = Duration::from_millis(1);
+    let stopping =
+        old.stop_with(septet_server::Grace { updates: limit, queries: limit, has_heir: true });
+    for client in &clients {
+        replies.extend([(); 2].map(|()| id_and_rcode(&client.receive())));
+    }
+    replies.sort();
+    assert_eq!(replies, [1, 1, 2, 2, 3, 3].map(|id| (id, Rcode::NOERROR)));
+    wait_until("the server has stopped", || stopping.is_finished());
+}
+
 #[test]
 fn a_stopping_server_outstays_its_grace_for_updates_only_while_a_query_waits() {
     let (mut server, clients) = serving(between(1, 2), patient());

@@ -10,7 +10,7 @@ use crate::{
     listeners::{Listeners, retry_while_replica_dies},
 };
 use anyhow::{Context, Result};
-use septet_ledger::handover::Order;
+use septet_ledger::handover::{LAST_REPLIES_LIMIT, Order};
 use septet_server::{Porter, Sockets, Unserved};
 use std::{
     process::Command,
@@ -184,7 +184,10 @@ impl Warden {
     pub(super) fn serve(&mut self, number: u64) {
         let Some(mut child) = self.children.remove(&number) else { return };
         self.folder.set_pid(&self.folder.pid_file(), child.pid());
-        let previous = self.children.values_mut().find(|other| other.serves);
+        let mut previous = self.children.values_mut().find(|other| other.serves);
+        if let Some(previous) = &mut previous {
+            previous.retirement_limit = previous.retirement_limit.max(LAST_REPLIES_LIMIT);
+        }
         child.serves = true;
         if let Err(error) = self.sockets.hand_to(number, &mut child, previous) {
             warn!("{error:#}; incarnation {number} is ended, to try again");

@@ -2,6 +2,7 @@
 
 mod denials;
 mod outage;
+mod repeats;
 mod rollback;
 mod stage;
 mod strangers;

@@ -131,7 +131,7 @@ impl Edge for Puppet {
 
 impl Updates for Puppet {
     fn submit(&self, _: Bytes) -> BoxFuture<'static, Verdict> {
-        Box::pin(async { Verdict { rcode: Rcode::NOERROR, reason: None, option: None } })
+        Box::pin(async { Verdict::of(Rcode::NOERROR) })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Which replies to `nsupdate` wait, and for how long (Rule 3.6).
 
 use super::{super::repeats::StockUpdates, *};
+use septet_server::REPEAT_WAIT;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 fn at(ms: u64) -> Duration {
@@ -9,12 +10,20 @@ fn at(ms: u64) -> Duration {
 
 /// Deletes the name with these one-letter labels, and is dated as by `nsupdate` at `now_s`.
 fn deletion(id: u16, labels: &str, now_s: u32) -> Bytes {
+    deletion_by("r1.", id, labels, now_s)
+}
+
+fn deletion_by(key: &str, id: u16, labels: &str, now_s: u32) -> Bytes {
     let mut message = [id, 0x2800, 1, 0, 1, 0].map(u16::to_be_bytes).concat();
     message.extend(b"\x05quill\0\0\x06\0\x01");
     message.extend(labels.bytes().flat_map(|it| [1, it]));
     message.extend(b"\xc0\x0c\0\xff\0\xff\0\0\0\0\0\0");
+    as_nsupdate(key, message, now_s)
+}
+
+fn as_nsupdate(key: &str, message: Vec<u8>, now_s: u32) -> Bytes {
     let validity = Validity { inception: now_s - 300, expiration: now_s + 300 };
-    sign(message, &"r1.".parse().unwrap(), &registrar_key(), validity).into()
+    sign(message, &key.parse().unwrap(), &registrar_key(), validity).into()
 }
 
 /// Those of a replica that has long executed every block, up to 10.
@@ -22,6 +31,11 @@ fn following() -> StockUpdates {
     let mut stock = StockUpdates::default();
     stock.executed(10, &[], Duration::ZERO);
     stock
+}
+
+/// When the reply to `update` is due, unless it was when that was asked for.
+fn due(stock: &StockUpdates, update: &Request, asked_ms: u64) -> Option<Duration> {
+    Some(stock.due_at(update, at(asked_ms))).filter(|it| *it > at(asked_ms))
 }
 
 #[test]
@@ -38,24 +52,20 @@ fn a_reply_waits_only_behind_an_overlapping_update_with_its_dates() {
     ] {
         let (mut stock, second) = (following(), request(&deletion(2, labels, now_s)));
         stock.executed(11, std::slice::from_ref(&first), at(100));
-        assert_eq!(stock.due_at(&first, at(0), at(150)), None);
+        assert_eq!(due(&stock, &first, 0), None);
         stock.executed(12, std::slice::from_ref(&second), at(300));
-        assert_eq!(stock.due_at(&second, at(200), at(350)), waits.then_some(at(1_150)), "{labels}");
+        assert_eq!(due(&stock, &second, 200), waits.then_some(at(1_150)), "{labels}");
     }
 }
 
 #[test]
-fn no_reply_waits_longer_than_a_second_after_its_update_first_came() {
+fn no_reply_waits_longer_than_a_second_after_its_update_came_or_was_executed() {
     let (mut stock, updates) = (following(), [1, 2].map(|id| request(&deletion(id, "a", 1_000))));
     stock.executed(11, &updates, at(900));
-    assert_eq!(stock.due_at(&updates[1], at(0), at(950)), Some(at(1_050)));
-    assert_eq!(stock.due_at(&updates[1], at(1_100), at(1_100)), None, "it is asked for again");
+    assert_eq!(due(&stock, &updates[1], 0), Some(at(1_050)));
     stock.executed(12, &[request(&deletion(3, "a", 1_000))], at(1_500));
-    assert_eq!(
-        stock.due_at(&updates[0], at(1_600), at(1_600)),
-        Some(at(1_950)),
-        "it came in a block"
-    );
+    assert_eq!(due(&stock, &updates[1], 1_600), Some(at(1_950)), "it is asked for again");
+    assert_eq!(due(&stock, &updates[0], 1_600), None, "it has overtaken none");
 }
 
 #[test]
@@ -66,13 +76,13 @@ fn every_reply_waits_after_a_start_or_a_fetched_version() {
     skipped.executed(12, &[], at(100));
     let mut started = StockUpdates::default();
     started.skip_to(10, at(100));
-    for mut stock in [fetched, skipped, started] {
-        assert_eq!(stock.due_at(&update, at(200), at(200)), Some(at(1_150)));
-        assert_eq!(stock.due_at(&request(&deletion(2, "a", 1_001)), at(1_150), at(1_150)), None);
+    for stock in [fetched, skipped, started] {
+        assert_eq!(due(&stock, &update, 200), Some(at(1_150)));
+        assert_eq!(due(&stock, &request(&deletion(2, "a", 1_001)), 1_150), None);
     }
 }
 
-/// A replica that has handed over fetches versions, and ends before such a wait would.
+/// A replica that has handed over fetches versions.
 #[test]
 fn a_fetched_version_delays_no_update_that_had_come_before_under_a_lease() {
     let [open, later] = [1, 2].map(|id| request(&deletion(id, "a", 1_000)));
@@ -81,62 +91,85 @@ fn a_fetched_version_delays_no_update_that_had_come_before_under_a_lease() {
         stock.note_lease(lease_until, 10, at(0));
         stock.note_lease(at(700), 11, at(200));
         stock.skip_to(11, at(300));
-        assert_eq!(stock.due_at(&open, at(100), at(300)).is_some(), waits);
-        assert_eq!(stock.due_at(&later, at(250), at(300)), Some(at(1_300)));
+        assert_eq!(due(&stock, &open, 100).is_some(), waits);
+        assert_eq!(due(&stock, &later, 250), Some(at(1_300)));
     }
 }
 
+/// H28.
 #[test]
-fn every_reply_waits_while_the_table_is_full() {
+fn every_reply_to_a_key_waits_while_its_table_is_full_and_none_to_another() {
     let (mut stock, probe) = (following(), request(&deletion(0, "a", 1_000)));
     let flood = Vec::from_iter((0..41_000).map(|it| request(&deletion(1, "abcd", 2_000 + it))));
     stock.executed(11, &flood, at(0));
-    assert_eq!(stock.due_at(&probe, at(100), at(100)), Some(at(1_050)));
-    stock.executed(12, &flood[..1], at(2_000));
-    assert_eq!(stock.due_at(&probe, at(2_000), at(2_000)), None);
+    assert_eq!(due(&stock, &probe, 100), Some(at(1_050)));
+    let others = [1, 2].map(|id| request(&deletion_by("r2.", id, "a", 1_000)));
+    stock.executed(12, &others, at(200));
+    assert_eq!(others.each_ref().map(|it| due(&stock, it, 200)), [None, Some(at(1_250))]);
+    stock.executed(13, &flood[..1], at(2_000));
+    assert_eq!(due(&stock, &probe, 2_000), None);
+}
+
+/// A replica that has just executed or fetched a block with the `updates` that are made for its date.
+fn after_a_block<const N: usize>(
+    is_executed: bool,
+    updates: impl FnOnce(&Log, u32) -> [Bytes; N],
+) -> (Arc<Mempool>, [Bytes; N]) {
+    let (mut log, clock_ms) = (Log::serving(1, 0), Arc::new(AtomicU64::new(0)));
+    let uptime = clock_ms.clone();
+    let uptime = Arc::new(move || at(uptime.load(Relaxed)));
+    let mempool = crate::Replica::for_test_with(|config| config.uptime = uptime).mempool;
+    mempool.settle(Arc::new(log.state().clone()));
+    clock_ms.store(5_000, Relaxed);
+
+    let updates = updates(&log, (log.time_ms / 1000) as u32);
+    let executed = log.append(|block| block.updates = updates.to_vec());
+    if is_executed {
+        let block = log.blocks.last().unwrap().block().clone();
+        mempool.executed(&Held::new(block.into()), executed.as_ref());
+    }
+    mempool.settle(Arc::new(log.state().clone()));
+    (mempool, updates)
+}
+
+/// The code of the reply to `update`, and how long that must wait.
+fn told(mempool: &Mempool, update: Bytes) -> (u8, Duration) {
+    let mut sender = submit(mempool, update);
+    mempool.check_waiting();
+    let verdict = sender.try_recv().unwrap().verdict;
+    (verdict.rcode.to_int(), verdict.wait)
 }
 
 /// Bugs 860 and 1541. The updates have gone to other sites, and this one has executed or fetched them.
 #[test]
 fn a_repeat_gets_its_outcome_late_and_unchanged_whoever_asks() {
     for is_executed in [true, false] {
-        let (mut log, clock_ms) = (Log::serving(1, 0), Arc::new(AtomicU64::new(0)));
-        let uptime = clock_ms.clone();
-        let uptime = Arc::new(move || at(uptime.load(Relaxed)));
-        let mempool = crate::Replica::for_test_with(|config| config.uptime = uptime).mempool;
-        mempool.settle(Arc::new(log.state().clone()));
-        clock_ms.store(5_000, Relaxed);
-
-        let [first, second] = [1, 2].map(|id| deletion(id, "a", (log.time_ms / 1000) as u32));
-        let other = ordinary(&log, 1, 3);
-        let updates = vec![first, second.clone(), other.clone()];
-        let executed = log.append(|block| block.updates = updates);
-        if is_executed {
-            let block = log.blocks.last().unwrap().block().clone();
-            mempool.executed(&Held::new(block.into()), executed.as_ref());
-        }
-        mempool.settle(Arc::new(log.state().clone()));
-
-        let enclosed = acknowledgment::enclose(&second, 0).into();
-        let mut replies = [forged(&second), other, second, enclosed].map(|it| submit(&mempool, it));
-        mempool.check_waiting();
-        let told = replies.each_mut().map(|it| Some(it.try_recv()?.verdict.rcode.to_int()));
-        assert_eq!(told, [Some(9), Some(0), None, None]);
-        let due = |ms| mempool.pool.with(|pool| pool.tick(0, at(ms)));
-        assert!(due(6_049).is_empty() && mempool.pool.with(|pool| pool.has_work()));
-        assert_eq!(Vec::from_iter(due(6_050).iter().map(|it| it.2)), [Ok(Ok(())); 2]);
+        let (mempool, [_, second, other]) = after_a_block(is_executed, |log, now_s| {
+            [deletion(1, "a", now_s), deletion(2, "a", now_s), ordinary(log, 1, 3)]
+        });
+        let replies = [forged(&second), other, second.clone()].map(|it| told(&mempool, it));
+        assert_eq!(replies, [(9, Duration::ZERO), (0, Duration::ZERO), (0, REPEAT_WAIT)]);
+        let stock = Some(request(&second));
+        let guard = Waiter { asked_at: at(5_000), stock, ..waiter(true) };
+        assert_eq!(mempool.wait_of(&guard, Ok(Ok(()))), REPEAT_WAIT);
     }
 }
 
+/// H49. A stored refusal can be overtaken, though.
 #[test]
-fn before_a_handover_no_reply_must_wait_for_longer_than_the_replica_stays() {
-    let (mut stock, grace) = (following(), Duration::from_millis(500));
-    let [first, second] = [1, 2].map(|id| request(&deletion(id, "a", 1_000)));
-    stock.executed(11, std::slice::from_ref(&first), at(0));
-    assert_eq!(stock.due_in_advance(false, grace, at(0)), None);
-    let told_at = stock.due_in_advance(true, grace, at(0)).unwrap();
-    stock.executed(12, std::slice::from_ref(&second), told_at);
-    assert!(stock.due_at(&second, told_at, told_at).unwrap() < told_at + grace);
-    assert_eq!(stock.due_in_advance(true, 3 * grace, at(0)), None, "it stays long enough");
-    assert_eq!(stock.due_in_advance(true, grace, at(10_000)), None, "the handover is stuck");
+fn an_update_that_has_changed_nothing_does_not_wait() {
+    let test = |id: u16, class: u8, now_s| {
+        let mut message = [id, 0x2800, 1, 1, 0, 0].map(u16::to_be_bytes).concat();
+        message.extend(b"\x05quill\0\0\x06\0\x01\x01a\xc0\x0c\0\xff\0");
+        message.extend([class, 0, 0, 0, 0, 0, 0]);
+        as_nsupdate("r1.", message, now_s)
+    };
+    for is_executed in [true, false] {
+        let (mempool, updates) = after_a_block(is_executed, |_, now_s| {
+            [test(1, 255, now_s), deletion(2, "a", now_s), test(3, 255, now_s), test(4, 254, now_s)]
+        });
+        let at_once = Duration::ZERO;
+        let expected = [(3, at_once), (0, REPEAT_WAIT), (3, at_once), (0, at_once)];
+        assert_eq!(updates.map(|it| told(&mempool, it)), expected);
+    }
 }
