@@ -24,7 +24,7 @@ A guest under qemu was stopped for 0.5 s, twelve times for each clock.
 
 The first design allowed the two clocks to part by 1% of a lease, and gave the lease up beyond that. That is 1.6 ms, which one thread that is held up during a reading exceeds. A larger tolerance would have had to come out of every lease, and a mirror's lasts only 4 ms.
 
-So there is no tolerance. A reading has the uptime before it, the outside time, and the uptime after it. Two readings bound how much time was lost between them, their own round trips included.
+So there was no tolerance, until [a step was found to hide part of a pause](bug-h14-clock-hides-a-pause.md). A reading has the uptime before it, the outside time, and the uptime after it. Two readings bound how much time was lost between them, their own round trips included.
 **That bound is taken off the lease**, and so is its absolute value if it is negative. A lease has some 60 ms to spare, so a slow reading costs nothing, a pause or a step costs one round trip to the peers, and no clock can lengthen a lease.
 The first reading must have ended before the grant was asked for, so the clock is also read every 100 ms. Its age is charged at 2%.
 

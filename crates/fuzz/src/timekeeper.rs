@@ -61,7 +61,8 @@ pub fn run(mut input: &[u8]) -> bool {
 pub fn seeds() -> Vec<Vec<u8>> {
     let reply = |nonce: u8, kiss: &[u8; 4]| {
         let mut packet = [0; 48];
-        (packet[0], packet[24], packet[43]) = (4 << 3 | 4, nonce, 9);
+        (packet[0], packet[3], packet[24]) = (4 << 3 | 4, -20_i8 as u8, nonce);
+        (packet[43], packet[45]) = (9, 20 * nonce);
         packet[12..16].copy_from_slice(kiss);
         Event::Reply { length: 48, packet }
     };

@@ -29,8 +29,8 @@ fn reply_to(request: &[u8; 48]) -> [u8; 48] {
     let fraction = (u64::from(date.subsec_nanos()) << 32) / 1_000_000_000;
     let stamp = ((date.as_secs() + ERA_OFFSET_S) << 32 | fraction).to_be_bytes();
     let mut reply = [0; 48];
-    // Version 4, the mode of a server, and stratum 10.
-    reply[..2].copy_from_slice(&[4 << 3 | 4, 10]);
+    // Version 4, the mode of a server, stratum 10, and a precision of a microsecond.
+    reply[..4].copy_from_slice(&[4 << 3 | 4, 10, 0, -20_i8 as u8]);
     reply[24..].copy_from_slice([&request[40..], &stamp, &stamp].concat().as_slice());
     reply
 }

@@ -17,6 +17,7 @@ use septet_protocol::{
     wire::{BatchId, Lane, Reply},
 };
 use septet_replica::{Conduct, Inside, VoterHooks};
+use septet_server::outside::NamedClock;
 use septet_server::{Edge, View};
 use septet_threshold::any::Share;
 use std::{
@@ -80,7 +81,7 @@ fn behaviours() -> String {
 pub fn run(options: Options) -> Result<()> {
     let Options { mut up, delay_ms, clock, hostile, attack_from, partitions, no_fences } = options;
     let keeper_file = up.dir.join(TIMEKEEPER_FILE);
-    let timekeeper = start_timekeeper(clock, &keeper_file)?;
+    let timekeeper = start_timekeeper(clock, &keeper_file)?.map(NamedClock::Server);
     up.clock = clock.map(|it| (timekeeper, timekeeper.is_none().then_some(it.never_paused())));
     let delay = Duration::from_millis(delay_ms.into());
     let played = up.timing.delays.unwrap_or(Delays::uniform(delay));

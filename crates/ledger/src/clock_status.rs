@@ -48,7 +48,7 @@ impl ClockStatus {
                  timekeeper that is not paused with it, and delete the file missed-pause in its folder"
             }
             ClockWay::Timekeeper if self.is_failing => {
-                "its timekeeper is down, blocked, or limits its rate: `septet site check` tells which"
+                "its timekeeper is down, blocked, slow, too coarse, or limits its rate: `septet site check` tells which"
             }
             _ if self.is_failing => "its host's clock cannot be read: name a timekeeper",
             ClockWay::Peers => {

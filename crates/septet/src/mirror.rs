@@ -10,7 +10,7 @@ use septet_follower::Node;
 use septet_ledger::{Cluster, MirrorCard, Site};
 use septet_mirror::Mirror;
 use septet_replica::process::{MirrorSetup, run_mirror};
-use septet_server::{Journal, Sockets};
+use septet_server::{Journal, Sockets, outside::NamedClock, read_address};
 use septet_warden::{Log, MirrorConfig, MirrorFolder, MirrorHandout, files};
 use std::{
     fs::File,
@@ -58,17 +58,17 @@ pub struct InitOptions {
     #[arg(long, value_name = "ADDRESS")]
     host: IpAddr,
     /// Where that site takes its mirrors' calls [default: its address in the genesis, and port 5330]
-    #[arg(long, value_name = "ADDRESS:PORT")]
+    #[arg(long, value_name = "ADDRESS[:PORT]", value_parser = read_address::<DEFAULT_FEED_PORT>)]
     replica: Option<SocketAddr>,
     /// Where it takes queries. May be repeated [default: port 53 of --host]
-    #[arg(long, value_name = "ADDRESS:PORT")]
+    #[arg(long, value_name = "ADDRESS[:PORT]", value_parser = read_address::<53>)]
     listen: Vec<SocketAddr>,
     /// For status, metrics and health, on --host
     #[arg(long, value_name = "PORT", default_value_t = 5380)]
     http_port: u16,
-    /// An NTP server on another machine nearby. Without an outside clock, each batch of queries waits for the site
-    #[arg(long, value_name = "ADDRESS:PORT")]
-    timekeeper: Option<SocketAddr>,
+    /// An NTP server on another machine nearby, or `host` for a KVM or VMware host's clock. Without an outside clock, each batch of queries waits for the site
+    #[arg(long, value_name = "ADDRESS[:PORT]|host")]
+    timekeeper: Option<NamedClock>,
 }
 
 /// How to run a mirror.
@@ -118,7 +118,7 @@ fn init(options: InitOptions) -> Result<()> {
          [[mirrors.admit]]\nname = \"{name}\"\nhost = \"{host}\"\nkey = \"{}\"",
         hex::encode(key)
     ));
-    crate::site::settings::tell_clock("the mirror", config.clock());
+    crate::site::settings::tell_clock("the mirror", config.clock(&genesis));
     Ok(())
 }
 
@@ -170,7 +170,7 @@ fn serve() -> Result<()> {
     let adopt = |pipe: Option<i32>| pipe.map(|it| septet_server::adopt(it).map(File::from));
     let (inheritance, bequest) = (adopt(inheritance).transpose()?, adopt(bequest).transpose()?);
 
-    let (way, clock) = config.clock().open();
+    let (way, clock) = config.clock(&genesis).open();
     // Rule: no thread has been started yet, so this binds them all.
     septet_warden::limit_mirrors_resources(&config)?;
     let calls = [0, 1].map(|parity| septet_mirror::feed_address(config.replica, parity).port());

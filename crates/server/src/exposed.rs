@@ -136,7 +136,8 @@ impl Exposed {
 
     /// That of its outside clock, at the uptime `now`.
     pub fn clock_health(&self, now: Duration) -> Health {
-        let round_trip = self.readings().round_trip(now);
+        let is_suspect = self.clock().is_some_and(|it| it.is_suspect());
+        let round_trip = self.readings().round_trip(now).filter(|_| !is_suspect);
         Health { round_trip, has_missed_a_pause: self.has_missed_a_pause() }
     }
 

@@ -5,6 +5,7 @@
 //! [`View::respond`] enforces it. A query that must wait for a lease or a version delays no other.
 //! Updates are passed to [`Updates`], and answered when it has a verdict.
 
+mod address;
 mod bell;
 mod budget;
 mod clocks;
@@ -89,6 +90,7 @@ pub use crate::verdict::{
 };
 pub use crate::view::{Denials, Outage, Served, Undecided, Unsealed, View};
 pub use crate::vigil::Vigil;
+pub use address::read_address;
 
 /// Bounds on what strangers can make the server hold.
 #[derive(Clone, Copy, Debug)]

@@ -1,18 +1,26 @@
 //! The way in which a site or a mirror rules out a pause, from its settings and its machine.
 
 use anyhow::Result;
-use septet_ledger::{ClockStatus, ClockWay};
-use septet_server::outside::{Opened, Way};
-use std::net::SocketAddr;
+use septet_ledger::{ClockStatus, ClockWay, SiteCard};
+use septet_server::outside::{NamedClock, Opened, Way};
+
+const OFFER: &str = "Or set timekeeper = \"host\", since this machine can read its host's clock";
+const NO_HOST_CLOCK: &str = "this machine cannot read a KVM or VMware host's clock: name an NTP \
+                             server, or see docs/site.md#paused-machines";
+
+/// Whether a cluster with these `sites` in its genesis file is a trial on one machine.
+pub(crate) fn is_trial(sites: &[SiteCard]) -> bool {
+    sites.iter().all(|card| card.host.is_loopback())
+}
 
 /// All that bears on that choice, besides the machine.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockSettings {
     /// See [`crate::Config::timekeeper`].
-    pub timekeeper: Option<SocketAddr>,
+    pub timekeeper: Option<NamedClock>,
     /// See [`crate::Config::never_paused`].
     pub never_paused: Option<bool>,
-    /// All its peers are on loopback. They share its kernel, and so stop with it.
+    /// All sites of the genesis file are on loopback. They share its kernel, and so stop with it.
     pub is_trial: bool,
     /// An earlier replica has reported that.
     pub has_missed_a_pause: bool,
@@ -44,7 +52,12 @@ impl ClockSettings {
         let is_failing = tested.is_err();
         let status = ClockStatus { way: name_of(&way), is_failing, has_missed_a_pause, wait_us };
         let is_chosen = self.never_paused == Some(false) && !has_missed_a_pause;
-        let advice = status.advice().filter(|_| !is_chosen).map(String::from);
+        let advice = match (self.timekeeper, status.advice().filter(|_| !is_chosen)) {
+            (_, Some(advice)) if has_missed_a_pause || way != Way::Peers => Some(advice.into()),
+            (Some(NamedClock::Host), _) if way == Way::Peers => Some(NO_HOST_CLOCK.into()),
+            (None, Some(advice)) if Way::has_host_clock() => Some(format!("{advice}. {OFFER}")),
+            (_, advice) => advice.map(String::from),
+        };
         (status, tested.err().map(|error| error.to_string()).or(advice))
     }
 

@@ -41,9 +41,9 @@ pub struct Config {
     /// serial that is in doubt.
     #[serde(default)]
     pub serve_stale: bool,
-    /// An NTP server on another machine nearby, by which the site rules out that it was paused.
+    /// An NTP server on another machine nearby, or the host, by whose clock the site rules out that it was paused.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub timekeeper: Option<SocketAddr>,
+    pub timekeeper: Option<septet_server::outside::NamedClock>,
     /// The administrator's word that nothing ever stops this machine together with its clocks. With
     /// false, the site counts on no clock but a timekeeper.
     ///
@@ -137,7 +137,8 @@ impl Config {
     /// Whether this machine may stand still with its clocks while others of the `sites` run. Sites on
     /// loopback share one kernel, and so stop together.
     pub fn may_be_paused(&self, sites: &[SiteCard]) -> bool {
-        self.timekeeper.is_some() || !self.never_paused.unwrap_or_else(|| are_on_loopback(sites))
+        self.timekeeper.is_some()
+            || !self.never_paused.unwrap_or_else(|| crate::clock::is_trial(sites))
     }
 
     /// Those of the site in `folder`, which is one of `sites`.
@@ -145,7 +146,7 @@ impl Config {
         ClockSettings {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
-            is_trial: are_on_loopback(sites),
+            is_trial: crate::clock::is_trial(sites),
             has_missed_a_pause: folder.missed_pause_file().exists(),
         }
     }
@@ -176,10 +177,6 @@ impl Config {
         }
         Ok(text + &toml::to_string(&settings)?)
     }
-}
-
-fn are_on_loopback(sites: &[SiteCard]) -> bool {
-    sites.iter().all(|card| card.host.is_loopback())
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use crate::files;
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use septet_ledger::{Genesis, MirrorCard, Site};
-use septet_server::Settings;
+use septet_server::{Settings, outside::NamedClock};
 use serde::{Deserialize, Serialize};
 use std::{
     net::{IpAddr, SocketAddr},
@@ -44,7 +44,7 @@ pub struct MirrorConfig {
     /// any secondary is configured.
     pub ixfr_mb: Option<u32>,
     /// As in site.toml. A mirror with no outside clock asks its replica about each batch of queries.
-    pub timekeeper: Option<SocketAddr>,
+    pub timekeeper: Option<NamedClock>,
     /// As in site.toml.
     pub never_paused: Option<bool>,
     /// NSID, cookies, the rate limit and secondaries.
@@ -105,7 +105,7 @@ impl MirrorFolder {
 
     /// Makes the folder, with a new key.
     pub fn create(&self, genesis: &Genesis, config: &MirrorConfig) -> Result<()> {
-        config.check(&self.config_file())?;
+        config.check(&self.config_file(), genesis)?;
         files::create_private_dir(&self.0)?;
         files::write_json(&self.genesis_file(), genesis)?;
         files::write_secret(&self.key_file(), hex::encode(rand::random::<[u8; 32]>()).as_bytes())?;
@@ -123,11 +123,12 @@ impl MirrorFolder {
         let (path, name) = (self.config_file(), self.0.display());
         ensure!(files::exists(&path)?, "{name} holds no mirror: run `septet mirror init`");
         let config = MirrorConfig { format: None, ..files::read_toml(&path)? };
-        config.check(&path)?;
+        let genesis = files::read_genesis(&self.genesis_file())?;
+        config.check(&path, &genesis)?;
         let key = hex::FromHex::from_hex(files::read(&self.key_file())?.trim());
         Ok(MirrorHandout {
             config,
-            genesis: files::read_genesis(&self.genesis_file())?,
+            genesis,
             key: key.with_context(|| format!("{} is damaged", self.key_file().display()))?,
             roster: std::fs::read(self.roster_file()).unwrap_or_default(),
             inheritance: None,
@@ -137,21 +138,21 @@ impl MirrorFolder {
 }
 
 impl MirrorConfig {
-    /// Those by which it rules out a pause.
-    pub fn clock(&self) -> crate::ClockSettings {
+    /// Those by which it rules out a pause. A mirror that calls a trial from another machine is no part of it.
+    pub fn clock(&self, genesis: &Genesis) -> crate::ClockSettings {
         crate::ClockSettings {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
-            is_trial: self.replica.ip().is_loopback(),
+            is_trial: crate::clock::is_trial(&genesis.sites) && self.replica.ip().is_loopback(),
             has_missed_a_pause: false,
         }
     }
 
-    fn check(&self, path: &Path) -> Result<()> {
+    fn check(&self, path: &Path, genesis: &Genesis) -> Result<()> {
         let checked = || {
             ensure!(!self.dns_listen.is_empty(), "dns_listen is empty");
             MirrorCard::check_name(&self.name).map_err(anyhow::Error::msg)?;
-            self.clock().check()?;
+            self.clock(genesis).check()?;
             Ok(self.dns.check()?)
         };
         checked().with_context(|| path.display().to_string())
@@ -190,5 +191,30 @@ impl Mirrors {
             ensure!(is_new, "in [mirrors]: {} has the name or the key of another", card.name);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_ledger::ClockWay;
+
+    #[test]
+    fn a_mirror_beside_its_replica_is_in_a_trial_only_if_all_sites_are_on_loopback() {
+        let mut genesis = septet_ledger::testing::Log::new(1, 1).cluster.genesis.clone();
+        let least = "name = 'm'\nsite = 1\ndns_listen = ['[::1]:1']\nhttp_listen = '[::1]:2'\n";
+        let config =
+            |more: &str| toml::from_str::<MirrorConfig>(&format!("{least}{more}")).unwrap();
+        let [beside, apart] = ["replica = '127.0.0.1:5330'", "replica = '192.0.2.1:5330'"];
+        let own_clock = config(&format!("{beside}\ntimekeeper = '127.0.0.1'"));
+        let is_unguarded = |more, genesis: &Genesis| {
+            config(more).clock(genesis).test().0.way == ClockWay::NeverPaused
+        };
+        genesis.sites.iter_mut().for_each(|card| card.host = [127, 0, 0, card.id].into());
+        assert!(is_unguarded(beside, &genesis) && !is_unguarded(apart, &genesis));
+        assert!(own_clock.check("mirror.toml".as_ref(), &genesis).is_ok());
+        genesis.sites[6].host = [192, 0, 2, 7].into();
+        assert!(!is_unguarded(beside, &genesis));
+        assert!(own_clock.check("mirror.toml".as_ref(), &genesis).is_err());
     }
 }

@@ -54,7 +54,12 @@ impl StandIn {
         host.sleep(ONE_WAY).await;
         let time = self.time();
         host.sleep(ONE_WAY).await;
-        Some(Reading { began, time: time?, ended: self.machine.uptime() })
+        Some(Reading {
+            began,
+            time: time?,
+            ended: self.machine.uptime(),
+            resolution: Duration::ZERO,
+        })
     }
 }
 
@@ -67,7 +72,9 @@ impl OutsideClock for StandIn {
                 self.wanted.raise(arrived);
                 Outcome::Soon
             }
-            (_, Some(time)) => Outcome::Read(Reading { began: now, time, ended: now }),
+            (_, Some(time)) => {
+                Outcome::Read(Reading { began: now, time, ended: now, resolution: Duration::ZERO })
+            }
         }
     }
 }

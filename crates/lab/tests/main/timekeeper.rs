@@ -134,3 +134,32 @@ fn the_labs_own_timekeeper_serves_sites_and_mirrors_also_after_a_restart() {
         }
     }
 }
+
+#[test]
+fn no_address_of_this_machine_passes_as_a_timekeeper() {
+    if !septet_lab::outside::is_in_own_network() {
+        return;
+    }
+    let addresses = ["10.7.0.1/24", "10.7.0.9/24", "fd07::1/64 nodad", "fd07::9/64 nodad"];
+    let added = addresses.map(|it| format!("ip address add {it} dev near\n")).concat();
+    let script = format!(
+        "ip link add near type veth peer name far; ip link set near up; ip link set far up
+         {added} ip route add local 10.8.0.0/24 dev lo"
+    );
+    assert!(Command::new("sh").args(["-ec", &script]).status().unwrap().success());
+    let passes = |it: &str| {
+        septet_server::outside::Way::check_timekeeper(it.parse().unwrap(), false).is_ok()
+    };
+    // keepalived's users often let programs bind any address.
+    for binds_any in ["0", "1"] {
+        for family in ["ipv4", "ipv6"] {
+            fs::write(format!("/proc/sys/net/{family}/ip_nonlocal_bind"), binds_any).unwrap();
+        }
+        for own in ["10.7.0.1", "10.7.0.9", "::ffff:10.7.0.9", "10.8.0.5", "fd07::1", "fd07::9"] {
+            assert!(!passes(own), "{own}");
+        }
+        for other in ["10.7.0.2", "::ffff:10.7.0.2", "192.0.2.1", "fd07::2"] {
+            assert!(passes(other), "{other}");
+        }
+    }
+}

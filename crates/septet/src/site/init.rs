@@ -3,7 +3,7 @@
 use crate::{operator, process::say};
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{Site, SiteCard};
-use septet_server::outside::Way;
+use septet_server::outside::{NamedClock, Way};
 use septet_warden::{Config, Folder, SiteKey, files, witness::WitnessFile};
 use std::{
     fs,
@@ -41,9 +41,9 @@ pub struct Options {
     #[arg(long, value_name = "PORT", default_value_t = 5320)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65532))]
     peer_port: u16,
-    /// An NTP server on another machine nearby. A virtual machine needs one for fast answers, unless it can read its host's clock
-    #[arg(long, value_name = "ADDRESS:PORT")]
-    timekeeper: Option<SocketAddr>,
+    /// An NTP server on another machine nearby, or `host` for a KVM or VMware host's clock. A virtual machine needs one for fast answers
+    #[arg(long, value_name = "ADDRESS[:PORT]|host")]
+    timekeeper: Option<NamedClock>,
     /// Nothing ever pauses this machine with its clocks, as a hypervisor can. It then needs no outside clock
     #[arg(long, conflicts_with = "timekeeper")]
     never_paused: bool,

@@ -92,7 +92,7 @@ pub struct Options {
     serve_stale: bool,
     /// The `timekeeper` and the `never_paused` that the lab gives all sites and mirrors, in place of theirs.
     #[arg(skip)]
-    pub clock: Option<(Option<std::net::SocketAddr>, Option<bool>)>,
+    pub clock: Option<(Option<septet_server::outside::NamedClock>, Option<bool>)>,
     #[command(flatten)]
     confirm_date: ConfirmDate,
     /// The cluster's settings

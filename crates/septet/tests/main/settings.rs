@@ -52,6 +52,7 @@ mirrors = {{ listen = '192.0.2.1:5330' }}"
         assert!(is_made && said.contains(part), "{part}: {said}");
     }
     let config = Config::read(&machine.path("a/site.toml")).unwrap();
+    let timekeeper = septet_server::outside::NamedClock::Server(timekeeper);
     assert_eq!((config.timekeeper, config.never_paused), (Some(timekeeper), None));
     assert_eq!((config.stop_first, config.dns.nsid.as_deref()), (true, Some("kept")));
     assert_eq!(config.dns_listen, ["127.0.0.1:53", "127.0.0.53:53"].map(|it| it.parse().unwrap()));

@@ -4,6 +4,7 @@
 //! bit in CPUID still shows in the firmware's tables or among the devices.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 /// In lower case, as hypervisors and clouds name themselves in DMI and in clock sources.
@@ -21,6 +22,10 @@ const VENDORS: [&str; 8] =
 pub fn is_physical(root: &Path) -> bool {
     let read = |path: &Path| fs::read_to_string(root.join(path)).ok().map(|it| it.to_lowercase());
     let entries = |path: &str| fs::read_dir(root.join(path)).into_iter().flatten().flatten();
+    let is_empty = |path: &str| match fs::read_dir(root.join(path)) {
+        Ok(mut entries) => entries.next().is_none(),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    };
     let cpus = read("proc/cpuinfo".as_ref()).unwrap_or_default();
     let flags = cpus.lines().find(|line| line.starts_with("flags"));
     let names = [
@@ -38,8 +43,8 @@ pub fn is_physical(root: &Path) -> bool {
         && names.iter().all(|path| read(path.as_ref()).is_some_and(is_plain))
         && !vendors.is_empty()
         && vendors.iter().all(|it| it.as_ref().is_some_and(|it| !VENDORS.contains(&it.trim())))
-        && buses.iter().all(|bus| entries(bus).next().is_none())
-        && entries("sys/hypervisor").next().is_none()
+        && buses.iter().all(|bus| is_empty(bus))
+        && is_empty("sys/hypervisor")
 }
 
 #[cfg(test)]
@@ -77,6 +82,7 @@ pub(super) mod tests {
             ("sys/class/dmi/id/bios_vendor", "SeaBIOS\n"),
             ("sys/bus/pci/devices/0000:00:03.0/vendor", "0x15ad\n"),
             ("sys/bus/virtio/devices/virtio0/vendor", ""),
+            ("sys/bus/vmbus/devices", "a bus that cannot be listed"),
             ("sys/hypervisor/type", "xen\n"),
             (SOURCES, "tsc kvm-clock\n"),
         ] {

@@ -4,12 +4,13 @@
 //! the pause. So such a machine reads a clock outside itself: before it asks for a lease, and after
 //! each batch of queries has arrived. See `journal/outside-clock.md`.
 //!
-//! **Rule:** a lease covers a query by its length only if the outside clock has been read since the
-//! query arrived. The lease is then shortened by all that the two clocks may have parted since it was
-//! asked for, in either direction. So a wrong, stepped or dead clock never lengthens one.
+//! **Rule:** an outside clock may confirm a lease, and nothing more. A lease covers a query by its length
+//! only if that clock has been read since the query arrived, and has agreed with the uptime to a few
+//! milliseconds ever since the lease was asked for. The lease still loses all that the two may have parted.
 
 mod host;
 mod machine;
+mod named;
 pub(crate) mod ntp;
 pub(crate) mod readings;
 mod timekeeper;
@@ -17,6 +18,7 @@ mod way;
 
 use std::time::Duration;
 
+pub use self::named::NamedClock;
 pub use self::readings::Reading;
 pub(crate) use self::readings::Readings;
 pub use self::way::{Opened, Way};
@@ -31,6 +33,11 @@ pub trait OutsideClock: Send + Sync {
 
     /// Whether a reading would come [soon](Outcome::Soon).
     fn replies_soon(&self, _now: Duration) -> bool {
+        false
+    }
+
+    /// Whether it has failed, and has not yet proved itself again.
+    fn is_suspect(&self) -> bool {
         false
     }
 }
@@ -48,7 +55,7 @@ pub enum Outcome {
 /// What a process knows of its outside clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Health {
-    /// How long a reading takes. None if there has been none for a second.
+    /// How long a reading takes. None if there has been none for a second, or the clock is suspect.
     pub round_trip: Option<Duration>,
     /// Its peers have shown it a pause that the clock missed.
     pub has_missed_a_pause: bool,

@@ -2,6 +2,9 @@
 //!
 //! The *offset* is the outside clock less the uptime, and a pause raises it. A reading bounds it from
 //! above when it began, and from below when it ended.
+//!
+//! A step of the outside clock can hide any part of a pause. So once the offset has moved, its size says
+//! nothing, and the readings confirm no lease that was asked for before.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +17,10 @@ const SLOT: Duration = Duration::from_millis(1);
 const TRIED: usize = 8;
 /// Two clocks that each run within 1% part by at most this fraction.
 const DRIFT_DIVISOR: u32 = 50;
+/// The clocks agree while the offset moves by no more than this, beyond drift and the readings' own errors.
+const TOLERANCE: Duration = Duration::from_millis(2);
+/// However long the clock was not read, drift explains no more.
+const MAX_DRIFT: Duration = Duration::from_millis(3);
 
 /// The outside clock showed `time` at some moment between two uptimes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,12 +31,47 @@ pub struct Reading {
     pub time: Duration,
     /// Read after it had replied.
     pub ended: Duration,
+    /// The clock advances in steps of this length, so `time` may be behind by as much.
+    pub resolution: Duration,
 }
 
 impl Reading {
     fn length(&self) -> Duration {
         self.ended.saturating_sub(self.began)
     }
+}
+
+/// The bounds on the offset that follow from all readings since the clocks last parted, in nanoseconds.
+#[derive(Clone, Copy)]
+struct Agreement {
+    /// When the first and the last of those readings ended.
+    since: Duration,
+    until: Duration,
+    least_ns: i128,
+    most_ns: i128,
+}
+
+impl Agreement {
+    fn of(Reading { began, time, ended, resolution }: Reading) -> Self {
+        let (least_ns, most_ns) = (ns(time) - ns(ended), ns(time + resolution) - ns(began));
+        Self { since: ended, until: ended, least_ns, most_ns }
+    }
+
+    /// It goes on with `reading`, or begins anew.
+    fn with(self, reading: Reading) -> Self {
+        let (new, until) = (Self::of(reading), self.until.max(reading.ended));
+        let drift_ns = ns(((until - self.until) / DRIFT_DIVISOR).min(MAX_DRIFT));
+        let least_ns = new.least_ns.max(self.least_ns - drift_ns);
+        let most_ns = new.most_ns.min(self.most_ns + drift_ns);
+        match least_ns <= most_ns + ns(TOLERANCE) {
+            true => Self { until, least_ns, most_ns, ..self },
+            false => Self { since: until, until, ..new },
+        }
+    }
+}
+
+fn ns(time: Duration) -> i128 {
+    time.as_nanos() as i128
 }
 
 /// Those of the last seconds.
@@ -39,11 +81,13 @@ pub struct Readings {
     past: VecDeque<Reading>,
     /// The last to have begun.
     latest: Option<Reading>,
+    agreement: Option<Agreement>,
 }
 
 impl Readings {
     /// Adds one, and forgets those that are too old.
     pub fn note(&mut self, reading: Reading) {
+        self.agreement = Some(self.agreement.map_or(Agreement::of(reading), |it| it.with(reading)));
         if self.latest.is_none_or(|it| it.began <= reading.began) {
             self.latest = Some(reading);
         }
@@ -65,17 +109,25 @@ impl Readings {
 
     /// The most by which the clocks may have parted between the uptime `since` and the latest reading.
     pub fn parted_since(&self, since: Duration) -> Option<Duration> {
+        self.parted(Duration::ZERO, since)
+    }
+
+    /// The same by the readings that ended at `earliest` or later.
+    fn parted(&self, earliest: Duration, since: Duration) -> Option<Duration> {
         let (latest, before) = (self.latest?, self.past.partition_point(|it| it.ended <= since));
         let drift = |it: &Reading| (since - it.ended) / DRIFT_DIVISOR;
         let tried = self.past.range(before.saturating_sub(TRIED)..before);
-        let first = tried.min_by_key(|it| it.length() + drift(it))?;
-        Some((latest.time + first.ended).abs_diff(first.time + latest.began) + drift(first))
+        let first =
+            tried.filter(|it| it.ended >= earliest).min_by_key(|it| it.length() + drift(it))?;
+        let shown = (latest.time + first.ended).abs_diff(first.time + latest.began);
+        Some(shown + latest.resolution + drift(first))
     }
 
     /// The last arrival that a lease covers, if it was asked for at `since` or later and lasts `until` then.
     /// That holds only for arrivals up to [`Self::read_until`].
     pub fn shorten(&self, since: Duration, until: Duration) -> Duration {
-        let Some(parted) = self.parted_since(since) else { return Duration::ZERO };
+        let parted = self.agreement.and_then(|it| self.parted(it.since, since));
+        let Some(parted) = parted else { return Duration::ZERO };
         let until = until.saturating_sub(parted);
         // From such an arrival to a later reading, drift could hide part of a pause.
         until.saturating_sub(self.read_until().saturating_sub(until) / DRIFT_DIVISOR)
@@ -101,19 +153,45 @@ mod tests {
     fn left_ms(readings: &[[u32; 3]]) -> u128 {
         let mut all = Readings::default();
         for [began, time, ended] in readings.iter().map(|it| it.map(|ms| ms * MS)) {
-            all.note(Reading { began, time: time + Duration::from_secs(9), ended });
+            let (time, resolution) = (time + Duration::from_secs(9), Duration::ZERO);
+            all.note(Reading { began, time, ended, resolution });
         }
         all.shorten(100 * MS, 260 * MS).as_millis()
     }
 
     #[test]
-    fn a_lease_loses_a_pause_a_step_either_way_and_the_time_that_readings_take() {
+    fn a_lease_loses_what_the_clocks_part_and_the_time_that_readings_take() {
         let before = [100, 1_100, 100];
         assert_eq!(left_ms(&[before, [200, 1_200, 200]]), 260);
-        assert_eq!(left_ms(&[before, [200, 1_230, 200]]), 230);
-        assert_eq!(left_ms(&[before, [200, 1_170, 200]]), 230);
-        assert_eq!(left_ms(&[before, [200, 5_200, 200]]), 0);
+        assert_eq!(left_ms(&[before, [200, 1_203, 200]]), 257);
+        assert_eq!(left_ms(&[before, [200, 1_197, 200]]), 257);
         assert_eq!(left_ms(&[[96, 1_097, 100], [200, 1_202, 209]]), 255);
+    }
+
+    /// A pause of any length, less a step back, may show as any of these.
+    #[test]
+    fn a_lease_ends_for_good_once_the_clocks_part_by_a_few_milliseconds() {
+        let before = [100, 1_100, 100];
+        for time in [1_205, 1_195, 1_230, 1_170, 1_250, 1_150, 5_200] {
+            assert_eq!(left_ms(&[before, [200, time, 200]]), 0, "{time}");
+            assert_eq!(left_ms(&[before, [200, time, 200], [210, 1_210, 210]]), 0, "{time}");
+        }
+    }
+
+    #[test]
+    fn a_lease_that_is_asked_for_after_a_step_is_whole() {
+        assert_eq!(left_ms(&[[99, 500, 99], [100, 1_100, 100], [200, 1_200, 200]]), 260);
+        assert_eq!(left_ms(&[[90, 500, 90], [98, 1_100, 100], [200, 1_200, 200]]), 260);
+    }
+
+    /// chrony slews by up to a twelfth. Here that just cancels a pause of 12 ms at the end.
+    #[test]
+    fn a_slewed_clock_confirms_no_lease_however_often_it_is_read() {
+        let slewed = |ms: u32| [100 + ms, 1_100 + ms - ms / 12, 100 + ms];
+        let readings = (0..144).map(slewed).chain([[244, 1_244, 244]]);
+        assert_eq!(left_ms(&Vec::from_iter(readings)), 0);
+        let drifting = |ms: u32| [100 + ms, 1_100 + ms - ms / 100, 100 + ms];
+        assert_eq!(left_ms(&Vec::from_iter((0..144).map(drifting))), 259);
     }
 
     #[test]
@@ -131,7 +209,7 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_stands_still_shortens_a_lease() {
-        assert_eq!(left_ms(&[[100, 1_100, 100], [170, 1_100, 170]]), 190);
+    fn a_clock_that_stands_still_confirms_no_lease() {
+        assert_eq!(left_ms(&[[100, 1_100, 100], [170, 1_100, 170]]), 0);
     }
 }

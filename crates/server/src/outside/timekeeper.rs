@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::ntp::{Client, PACKET_BYTES, Trouble};
+use super::ntp::{Client, PACKET_BYTES, SLOWEST, Trouble};
 use super::{HEARTBEAT, Outcome, OutsideClock, Reading};
 use crate::bell::Bell;
 use crate::{Exposed, uptime};
@@ -56,15 +56,17 @@ impl Timekeeper {
 
     /// Reads it for a moment as a busy site would. Gives the usual round trip, or what is wrong.
     pub fn test(&self) -> Result<Duration, String> {
-        let (end, mut lengths) = (uptime() + 3 * HEARTBEAT, Vec::new());
-        while uptime() < end {
+        let (began, mut lengths) = (uptime(), Vec::new());
+        // A silent server may turn out to be slow.
+        while uptime() < began + if lengths.is_empty() { 10 } else { 3 } * HEARTBEAT {
             self.read(uptime());
             self.sleep(BUSY_CHECK);
             self.take_replies(|it| lengths.push(it.ended - it.began));
-            if let Some(trouble) = self.client().0.trouble {
+            if let Some(trouble) = self.client().0.trouble.filter(|it| *it != Trouble::Silent) {
                 return Err(self.describe(trouble));
             }
         }
+        lengths.retain(|_| self.client().0.trouble.is_none());
         lengths.sort_unstable();
         lengths.get(lengths.len() / 2).copied().ok_or_else(|| self.describe(Trouble::Silent))
     }
@@ -72,10 +74,14 @@ impl Timekeeper {
     fn describe(&self, trouble: Trouble) -> String {
         let what = match trouble {
             Trouble::Silent => {
-                "does not reply: it must run, allow this machine, and pass the firewall"
+                "does not reply: it must run, allow this machine, have no rate limit, and pass the firewall"
             }
             Trouble::LimitsRate => "drops or refuses many requests: turn its rate limit off",
             Trouble::Denies => "denies this machine: allow that in its settings",
+            Trouble::Slow => &format!("takes over {SLOWEST:?} to reply: name a nearer one"),
+            Trouble::Coarse => {
+                "has a clock that is too coarse to show a pause: name one that counts milliseconds"
+            }
         };
         format!("the timekeeper at {} {what}", self.address)
     }
@@ -142,6 +148,10 @@ impl OutsideClock for Timekeeper {
     fn replies_soon(&self, now: Duration) -> bool {
         self.client().0.replies_soon(now)
     }
+
+    fn is_suspect(&self) -> bool {
+        self.client().0.is_suspect
+    }
 }
 
 /// From the kernel, which can learn that the machine was restored with its memory.
@@ -152,11 +162,17 @@ fn nonce() -> [u8; 8] {
     nonce
 }
 
-/// Whether `address` is one of this machine's own. Nothing is sent to it.
-pub fn is_own(address: SocketAddr) -> bool {
-    let source = socket_for(address).and_then(|it| it.connect(address).and(it.local_addr()));
+/// Whether `address` is one of this machine's own, which it is if a route to it can start from it.
+/// Nothing is sent.
+///
+/// Binding alone shows nothing under `ip_nonlocal_bind`. For IPv6 the kernel chooses that source if it
+/// can (RFC 6724, rule 1). For IPv4 it chooses the subnet's first address, but checks one that is given.
+pub fn is_own(mut address: SocketAddr) -> bool {
     let host = address.ip().to_canonical();
-    host.is_loopback() || source.is_ok_and(|it| it.ip().to_canonical() == host)
+    address.set_ip(host);
+    let socket = if host.is_ipv4() { UdpSocket::bind((host, 0)) } else { socket_for(address) };
+    let source = socket.and_then(|it| it.connect(address).and(it.local_addr()));
+    host.is_loopback() || source.is_ok_and(|it| it.ip() == host)
 }
 
 fn socket_for(address: SocketAddr) -> io::Result<UdpSocket> {

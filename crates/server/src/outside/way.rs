@@ -10,7 +10,7 @@ use std::{io, thread};
 use nix::time::{ClockId, clock_gettime};
 
 use super::timekeeper::{self, Timekeeper};
-use super::{HEARTBEAT, Outcome, OutsideClock, Reading, host, machine};
+use super::{HEARTBEAT, NamedClock, Outcome, OutsideClock, Reading, host, machine};
 use crate::{Exposed, uptime};
 
 /// How a site or a mirror rules out a pause.
@@ -32,7 +32,7 @@ impl Way {
     /// The first that this machine has, under these settings. `is_trial` says that all its peers are on
     /// loopback. The file's `never_paused = false` forgoes all that would have to be detected.
     pub fn choose(
-        timekeeper: Option<SocketAddr>,
+        timekeeper: Option<NamedClock>,
         never_paused: Option<bool>,
         is_trial: bool,
     ) -> Way {
@@ -41,27 +41,29 @@ impl Way {
 
     fn choose_under(
         root: &Path,
-        timekeeper: Option<SocketAddr>,
+        timekeeper: Option<NamedClock>,
         never_paused: Option<bool>,
         is_trial: bool,
     ) -> Way {
         match (timekeeper, never_paused) {
-            (Some(address), _) if Self::check_timekeeper(address, is_trial).is_ok() => {
-                Way::Timekeeper(address)
-            }
-            (Some(_), _) | (None, Some(false)) => Way::Peers,
+            (Some(clock), _) if Self::check_timekeeper(clock, is_trial).is_err() => Way::Peers,
+            (Some(NamedClock::Server(address)), _) => Way::Timekeeper(address),
+            (Some(NamedClock::Host), _) => host::find(root).map_or(Way::Peers, Way::Host),
             (None, Some(true)) => Way::NeverPaused,
             (None, None) if is_trial => Way::NeverPaused,
-            (None, None) => match host::find(root) {
-                Some(device) => Way::Host(device),
-                None if machine::is_physical(root) => Way::Physical,
-                None => Way::Peers,
-            },
+            (None, None) if machine::is_physical(root) => Way::Physical,
+            (None, _) => Way::Peers,
         }
     }
 
+    /// Whether this machine could use [`NamedClock::Host`].
+    pub fn has_host_clock() -> bool {
+        host::find("/".as_ref()).is_some()
+    }
+
     /// Fails on an address that can be no timekeeper of this machine. Nothing is sent to it.
-    pub fn check_timekeeper(address: SocketAddr, is_trial: bool) -> io::Result<()> {
+    pub fn check_timekeeper(clock: NamedClock, is_trial: bool) -> io::Result<()> {
+        let NamedClock::Server(address) = clock else { return Ok(()) };
         let host = address.ip().to_canonical();
         let flaw = if host.is_unspecified() || host.is_multicast() || address.port() == 0 {
             "is not the address and port of one server"
@@ -151,7 +153,7 @@ impl KernelClock {
         let time = clock_gettime(self.id).map_err(|error| {
             io::Error::other(format!("the host's clock cannot be read: {error}"))
         })?;
-        Ok(Reading { began, time: time.into(), ended: uptime() })
+        Ok(Reading { began, time: time.into(), ended: uptime(), resolution: Duration::ZERO })
     }
 
     fn run(&self, exposed: &Exposed) {
@@ -180,18 +182,25 @@ mod tests {
     #[test]
     fn a_machine_takes_the_first_way_that_it_has_and_that_its_settings_allow() {
         let [far, near] = ["192.0.2.1:123", "127.0.0.1:123"].map(|it| it.parse().unwrap());
+        let sign = ("sys/hypervisor/type", "");
         let [physical, bare_guest, guest] =
-            [&[][..], &[("sys/hypervisor/type", "")], &[]].map(machine::tests::machine);
+            [&[][..], &[sign], &[sign]].map(machine::tests::machine);
         host::tests::add_clock(guest.path(), 0, "KVM virtual PTP", "ptp0");
         let ways = |timekeeper, never_paused, is_trial| {
             [&physical, &bare_guest, &guest]
                 .map(|root| Way::choose_under(root.path(), timekeeper, never_paused, is_trial))
         };
         let all = |way: Way| [way.clone(), way.clone(), way];
-        assert_eq!(ways(None, None, false), [Physical, Peers, Host(guest.path().join("dev/ptp0"))]);
-        assert_eq!(ways(Some(far), Some(true), false), all(Timekeeper(far)));
-        assert_eq!(ways(Some(near), None, true), all(Timekeeper(near)));
-        assert_eq!(ways(Some(near), Some(true), false), all(Peers), "it is on the same machine");
+        let (host, server) = (Host(guest.path().join("dev/ptp0")), NamedClock::Server);
+        assert_eq!(ways(None, None, false), [Physical, Peers, Peers]);
+        assert_eq!(ways(Some(NamedClock::Host), Some(true), false), [Peers, Peers, host]);
+        assert_eq!(ways(Some(server(far)), Some(true), false), all(Timekeeper(far)));
+        assert_eq!(ways(Some(server(near)), None, true), all(Timekeeper(near)));
+        assert_eq!(
+            ways(Some(server(near)), Some(true), false),
+            all(Peers),
+            "it is on the same machine"
+        );
         assert_eq!(ways(None, Some(true), false), all(NeverPaused));
         assert_eq!(ways(None, None, true), all(NeverPaused));
         assert_eq!(ways(None, Some(false), true), all(Peers));

@@ -37,7 +37,7 @@ impl Scene {
             let mut packet = [0; 48];
             while let Ok((_, client)) = socket.recv_from(&mut packet) {
                 packet.copy_within(40.., 24);
-                packet[..2].copy_from_slice(&[0x24, 1]);
+                packet[..4].copy_from_slice(&[0x24, 1, 0, -20_i8 as u8]);
                 let time = match *shared.lock().unwrap() {
                     Conduct::Ahead(offset) => uptime() + offset,
                     Conduct::Forged => {
@@ -95,7 +95,8 @@ fn a_reading_after_its_arrival_lets_a_query_go_by_grants_or_pledges() {
 #[test]
 fn after_a_pause_or_a_step_and_without_a_true_reply_a_query_waits_for_the_peers() {
     use Conduct::*;
-    for conduct in [Ahead(26 * HOUR), Ahead(22 * HOUR), Forged, Silent] {
+    let [on, back] = [24 * HOUR + HOUR / 360, 24 * HOUR - HOUR / 360].map(Ahead);
+    for conduct in [Ahead(26 * HOUR), Ahead(22 * HOUR), on, back, Forged, Silent] {
         for is_outage in [false, true] {
             let scene = Scene::new();
             let exposed = &scene.server.exposed;
