@@ -37,8 +37,8 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     ds: Option<PathBuf>,
     /// How long to wait for the sites to make the key
-    #[arg(long, value_name = "TIME", default_value = "10m")]
-    timeout: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = crate::values::duration)]
+    timeout: Duration,
 }
 
 /// Runs the command.
@@ -52,7 +52,7 @@ pub fn run(options: Options) -> Result<()> {
             cluster.replicas = earlier.replicas;
         }
     }
-    let roster = wait_for_key(&founded, &mut cluster, *options.timeout)?;
+    let roster = wait_for_key(&founded, &mut cluster, options.timeout)?;
     cluster.query_wait_ms = query_wait_ms(&cluster, founded.faults()).or(cluster.query_wait_ms);
     files::write_json(&options.out, &cluster)?;
     note(format_args!("wrote {}", options.out.display()));

@@ -65,16 +65,16 @@ pub struct Options {
 #[derive(Debug, clap::Args)]
 pub struct Timing {
     /// How long a signature is valid [default: 14d]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::values::duration)]
     signature_lifetime: Option<Duration>,
     /// The worst one-way delay expected between two sites [default: 25ms]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::values::duration)]
     pub site_delay: Option<Duration>,
     /// In place of --site-delay: the round trip between each two sites, as in deploy/world.csv
     #[arg(long, value_name = "FILE", value_parser = read_delays, conflicts_with = "site_delay")]
     pub delays: Option<Delays>,
     /// What timeouts allow beyond the delays, for flushes, computing and jitter [default: 60ms]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::values::duration)]
     slack: Option<Duration>,
     /// Raise the serial at most once in this time, such as 30s, so that denials seldom wait for it.
     /// With `off` each change of the zone raises it, as RFC 2136 asks [default: about 200 times the
@@ -92,8 +92,10 @@ pub fn parse_serial_period(text: &str) -> Result<SerialPeriod> {
     if text.eq_ignore_ascii_case("off") {
         return Ok(SerialPeriod::OFF);
     }
-    let length = humantime::parse_duration(text).ok();
-    Ok(SerialPeriod::new(length.context("the serial period must be `off`, or a time such as 3s")?)?)
+    let length = crate::values::duration(text).map_err(|cause| {
+        anyhow::anyhow!("the serial period must be `off`, or a time such as 3s: {cause}")
+    })?;
+    Ok(SerialPeriod::new(length)?)
 }
 
 /// Reads the file of `--delays`.

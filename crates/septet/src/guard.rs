@@ -9,7 +9,7 @@ use septet_client::{
     Cluster, RECENT, RegistrarKey,
     guard::{self, Config, Guard, TsigKey},
 };
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Each holds a connection at every site, so more must be asked for.
@@ -31,14 +31,14 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
     /// Where to take queries and updates, over UDP and TCP
-    #[arg(long, value_name = "ADDR:PORT")]
+    #[arg(long, value_name = "ADDR:PORT", value_parser = septet_server::read_address::<53>)]
     listen: SocketAddr,
     /// What it takes for an answer to go out unmarked
     #[arg(long, value_enum, default_value_t = Mode::Fresh)]
     mode: Mode,
     /// For how long a hostile site can hide an update in `nearest` mode
-    #[arg(long, value_name = "TIME", default_value = "5s")]
-    max_age: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = crate::values::duration)]
+    max_age: Duration,
     /// Pass on marked data though too few sites know of an outage. It may lack saved updates
     #[arg(long)]
     serve_stale: bool,
@@ -63,7 +63,7 @@ pub struct Options {
 
 /// Runs until SIGINT or SIGTERM.
 pub fn run(options: Options) -> Result<()> {
-    ensure!(*options.max_age <= RECENT, "--max-age can be {RECENT:?} at most");
+    ensure!(options.max_age <= RECENT, "--max-age can be {RECENT:?} at most");
     septet_warden::Stderr::never_block();
     log_to_stderr();
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
@@ -87,7 +87,7 @@ pub fn run(options: Options) -> Result<()> {
         listen: options.listen,
         mode: match options.mode {
             Mode::Fresh => guard::Mode::Fresh,
-            Mode::Nearest => guard::Mode::Nearest(*options.max_age),
+            Mode::Nearest => guard::Mode::Nearest(options.max_age),
         },
         serve_stale: options.serve_stale,
         workers: options.workers.map_or(cores.min(DEFAULT_MAX_WORKERS), NonZeroUsize::get),

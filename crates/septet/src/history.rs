@@ -1,22 +1,19 @@
 //! `septet history`: who changed a name, and when.
 
 use crate::{
-    import,
     process::{note, say},
     text::date,
     update::UNKNOWN,
 };
 use anyhow::{Context, Result};
 use septet_client::Cluster;
-use septet_zone::Name;
 use std::{path::PathBuf, process::ExitCode};
 
 /// Which name, of which cluster.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// A delegation, or a name of the registry's own. Glue counts as its delegation
-    #[arg(value_parser = import::parse_name)]
-    name: Name,
+    name: String,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
@@ -25,6 +22,7 @@ pub struct Options {
 /// Runs the command.
 pub fn run(Options { name, cluster }: Options) -> Result<ExitCode> {
     let cluster = Cluster::load(cluster)?;
+    let name = crate::values::name_in(&name, &cluster.origin)?;
     let (history, is_whole) =
         septet_client::operators::history(&cluster, &name).with_context(|| {
             let needed = cluster.threshold();

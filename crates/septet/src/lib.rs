@@ -45,5 +45,6 @@ mod undelegated;
 pub mod undo;
 pub mod up;
 pub mod update;
+mod values;
 pub mod wait_for_clock;
 mod wholeness;

@@ -1,11 +1,12 @@
 //! `septet log`: the changes of names, with their old and new records, as a seal proves them.
 
 use crate::{
-    import, older_sites,
+    older_sites,
     process::{log_to_stderr, note},
     stamp::NO_PROOF,
     text::{date, for_terminal, record_text},
     update::UNKNOWN,
+    values,
 };
 use anyhow::{Context, Result};
 use septet_client::Cluster;
@@ -32,49 +33,26 @@ Exit status:
   2  some changes may be missing, and a warning says which")]
 pub struct Options {
     /// Only those of this delegation with its glue, of this host, or of this name of the registry's own
-    #[arg(value_parser = import::parse_name)]
-    name: Option<Name>,
+    name: Option<String>,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
     /// Only those that this registrar's keys have made
-    #[arg(long, value_name = "REGISTRAR")]
+    #[arg(long, value_name = "REGISTRAR", value_parser = crate::registrar::parse_name)]
     by: Option<String>,
     /// Only those from then on: a date such as 2027-01-31T12:00:00Z, or an age such as 2h
-    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    #[arg(long, value_name = "TIME", value_parser = values::since)]
     since: Option<SystemTime>,
     /// Print one JSON object on a line for each change
     #[arg(long)]
     json: bool,
 }
 
-pub(crate) fn parse_since(text: &str) -> Result<SystemTime, &'static str> {
-    let before_now = |age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH);
-    (humantime::parse_duration(text).map(before_now).ok())
-        .or_else(|| parse_date(text))
-        .ok_or("give a date such as 2027-01-31T12:00:00Z, or an age such as 2h")
-}
-
-/// RFC 3339. The library reads it only in UTC.
-fn parse_date(text: &str) -> Option<SystemTime> {
-    humantime::parse_rfc3339(text).ok().or_else(|| {
-        let (local, offset) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
-        let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
-        let (hours, minutes) = offset.get(1..)?.split_once(':')?;
-        let [hours, minutes] = [hours, minutes].map(|it| it.parse::<u64>().ok());
-        let shift = Duration::from_secs(hours? * 3600 + minutes? * 60);
-        match offset.chars().next()? {
-            '+' => local.checked_sub(shift),
-            '-' => local.checked_add(shift),
-            _ => None,
-        }
-    })
-}
-
 /// Runs the command.
 pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCode> {
     log_to_stderr();
     let cluster = Cluster::load(cluster)?;
+    let name = name.map(|it| values::name_in(&it, &cluster.origin)).transpose()?;
     let (proven, is_current) = septet_client::current_changes(&cluster).context(NO_PROOF)?;
     let (chain, registrars) = (&proven.chain, &proven.registrars);
     let named = |by: String| {
@@ -194,18 +172,4 @@ fn as_json(Dated { number, height, time_ms, entry }: &Dated, registrars: &Regist
         "after": side(&entry.after),
     })
     .to_string()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_date_may_have_any_offset() {
-        let dates =
-            ["2027-01-31T12:00:00Z", "2027-01-31T13:30:00+01:30", "2027-01-31T07:00:00-05:00"];
-        let expected = Ok(UNIX_EPOCH + Duration::from_secs(1_801_396_800));
-        assert_eq!(dates.map(parse_since), [expected; 3]);
-        assert!(parse_since("yesterday").is_err());
-    }
 }

@@ -1,19 +1,19 @@
 //! `septet show`: a name's records, owner, holds and lock, as a seal proves them.
 
 use crate::{
-    import, older_sites,
+    older_sites,
     process::{note, say},
     text::{date, record_text},
     update::UNKNOWN,
 };
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use domain::base::iana::Rtype;
 use septet_client::{Cluster, NameReader};
 use septet_ledger::{
     Level,
     names_proof::{Found, Proven},
 };
-use septet_zone::{Name, marks::Holder};
+use septet_zone::marks::Holder;
 use serde_json::json;
 use std::{path::PathBuf, process::ExitCode};
 
@@ -29,8 +29,7 @@ Exit status:
   2  this may lack the latest changes, and a warning says so")]
 pub struct Options {
     /// A name in the zone. One inside a delegation stands for that delegation
-    #[arg(value_parser = import::parse_name)]
-    name: Name,
+    name: String,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
@@ -42,8 +41,7 @@ pub struct Options {
 /// Runs the command.
 pub fn run(Options { name, cluster, json }: Options) -> Result<ExitCode> {
     let cluster = Cluster::load(cluster)?;
-    let origin = cluster.origin.fmt_with_dot();
-    ensure!(name.ends_with(&cluster.origin), "{} is not in the zone {origin}", name.fmt_with_dot());
+    let name = crate::values::name_in(&name, &cluster.origin)?;
     let proven = NameReader::new(&cluster).current(&name);
     let (Proven { claim, registrars, names }, is_current) =
         older_sites::told(proven, &cluster, Level::V10, NO_PROOF_OF_NAMES)?;

@@ -17,15 +17,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// Go on after this long, since the time servers may need this very zone to be found
-    #[arg(long, value_name = "TIME", default_value = "60s")]
-    timeout: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = crate::values::duration)]
+    timeout: Duration,
 }
 
 /// Runs the command. It never fails, since a site with a wrong clock can still answer queries.
 pub fn run(Options { timeout }: Options) {
     // The units keep this folder until the next boot, so only their first start waits.
     let note_file = env::var_os("RUNTIME_DIRECTORY").map(|dir| Path::new(&dir).join("has-waited"));
-    if !wait(*timeout, note_file.as_deref(), septet_server::is_clock_synchronized) {
+    if !wait(timeout, note_file.as_deref(), septet_server::is_clock_synchronized) {
         note("warning: no time daemon has set the clock: check the date, and `timedatectl`");
     }
 }

@@ -59,7 +59,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The name server that has the zone as it should be, signed or not
-    #[arg(long, value_name = "ADDR:PORT")]
+    #[arg(long, value_name = "ADDR[:PORT]", value_parser = septet_server::read_address::<53>)]
     primary: SocketAddr,
     /// A folder for its copies of the zone
     #[arg(long, value_name = "DIR")]

@@ -367,8 +367,7 @@ fn parse_deletions(text: &str) -> Result<DeletionLimit> {
 
 /// No later order can shorten the wait, so a slip must not make it long.
 fn parse_ttl(text: &str) -> Result<u32> {
-    let seconds = text.parse().or_else(|_| humantime::parse_duration(text).map(|it| it.as_secs()));
-    let seconds = seconds.ok().filter(|seconds| *seconds <= 30 * 86_400);
+    let seconds = Some(crate::values::ttl_s(text)?).filter(|seconds| *seconds <= 30 * 86_400);
     Ok(seconds.context("it must be a time of at most 30 days, such as 1d or 86400")? as u32)
 }
 

@@ -34,6 +34,7 @@ use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
     process::ExitCode,
+    time::Duration,
 };
 
 /// What an operator can do.
@@ -99,8 +100,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE", default_value = "genesis.json")]
         genesis: PathBuf,
         /// How long to wait for the outcome, or with a long list of names for that of each part
-        #[arg(long, value_name = "TIME", default_value = "20s")]
-        timeout: humantime::Duration,
+        #[arg(long, value_name = "TIME", default_value = "20s", value_parser = crate::values::duration)]
+        timeout: Duration,
     },
 }
 
@@ -108,8 +109,8 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct Terms {
     /// It expires after this time, by the log's date. A week at most
-    #[arg(long, value_name = "TIME", default_value = "1d", global = true)]
-    valid_for: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "1d", global = true, value_parser = crate::values::duration)]
+    valid_for: Duration,
     /// Where to write it
     #[arg(long, value_name = "FILE", default_value = "proposal.json", global = true)]
     out: PathBuf,
@@ -136,7 +137,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             approve(&genesis::load_cluster(&genesis)?, &file, &key, yes)?;
         }
         Command::Submit { file, cluster, genesis, timeout } => {
-            return submit::run(&genesis::load_cluster(&genesis)?, &cluster, &file, *timeout);
+            return submit::run(&genesis::load_cluster(&genesis)?, &cluster, &file, timeout);
         }
     }
     Ok(ExitCode::SUCCESS)

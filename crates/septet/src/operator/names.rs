@@ -1,6 +1,6 @@
 //! The names of an order, from its command line and from a file.
 
-use crate::import::{decoded, parse_name};
+use crate::import::decoded;
 use anyhow::{Context, Result, bail, ensure};
 use septet_ledger::operators::{Action, Verb};
 use septet_zone::Name;
@@ -104,16 +104,10 @@ fn read_line(bytes: &[u8], origin: &Name) -> Result<Option<String>> {
 
 /// In lower case, and with its final dot.
 pub(super) fn full_name(word: &str, origin: &Name) -> Result<String> {
+    let is_odd = |c: char| c.is_ascii() && !c.is_ascii_alphanumeric() && !"-_/.\\".contains(c);
     let shown = word.escape_default();
-    ensure!(word.is_ascii(), "{shown} is not ASCII: write such a name with its xn-- labels");
-    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_/.\\".contains(c);
-    ensure!(word.chars().all(is_plain), "{shown} is not a name: use letters, digits and hyphens");
-    let name = match word.contains('.') || origin.is_root() {
-        true => parse_name(word)?,
-        false => parse_name(&format!("{word}.{origin}"))?,
-    };
-    let is_below = name.ends_with(origin) && name != *origin;
-    ensure!(is_below, "{word} is not below the zone {}", origin.fmt_with_dot());
+    ensure!(!word.contains(is_odd), "{shown} is not a name: use letters, digits and hyphens");
+    let name = crate::values::name_below(word, origin)?;
     Ok(name.fmt_with_dot().to_string())
 }
 

@@ -20,10 +20,10 @@ impl FromStr for Refresh {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        if text == "off" {
+        if text.eq_ignore_ascii_case("off") {
             return Ok(Self(None));
         }
-        let period = humantime::parse_duration(text)?;
+        let period = crate::values::duration(text)?;
         ensure!((MIN..=MAX).contains(&period), "give a time from a second to a year, or `off`");
         Ok(Self(Some(period)))
     }

@@ -82,8 +82,8 @@ pub struct Options {
     removals: Option<usize>,
     /// Leave alone the names that changed so long before the stamp, since a database's dump can lag.
     /// The default is 5m, and 0s for an export's own stamp
-    #[arg(long, value_name = "TIME")]
-    lag: Option<humantime::Duration>,
+    #[arg(long, value_name = "TIME", value_parser = crate::values::duration)]
+    lag: Option<Duration>,
     /// Also change the names that have changed since the files' data was read, and so undo saved updates
     #[arg(long)]
     undo_later_changes: bool,
@@ -98,14 +98,14 @@ pub struct Options {
     #[arg(long, requires = "owners")]
     delete_held: bool,
     /// How long to wait for the outcome of each update
-    #[arg(long, value_name = "TIME", default_value = "60s")]
-    timeout: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = crate::values::duration)]
+    timeout: Duration,
 }
 
 /// Runs the command, and returns its exit status.
 pub fn run(options: Options) -> Result<ExitCode> {
     log_to_stderr();
-    let timeout: Duration = *options.timeout;
+    let timeout: Duration = options.timeout;
     ensure!(timeout <= crate::update::MAX_TIMEOUT, "--timeout can be 12 hours at most");
     let cluster = Cluster::load(&options.cluster)?;
     let key = RegistrarKey::load(&options.key)?;
@@ -207,7 +207,7 @@ fn make_plan(
                 format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
             })?;
             proven = Some(((changes.stamp().changes, changes.claim), Instant::now()));
-            let later = Later::new(changes, &files.ages, options.lag.map(Into::into))?;
+            let later = Later::new(changes, &files.ages, options.lag)?;
             Some(later.reach_back(&septet_client::archive(cluster)))
         }
     };

@@ -6,7 +6,6 @@
 mod trail;
 
 use crate::{
-    log::parse_since,
     older_sites,
     process::{log_to_stderr, note, say},
     progress::Progress,
@@ -54,10 +53,10 @@ Exit status:
 It is always safe to run it again.")]
 pub struct Options {
     /// The registrar whose keys have made the changes
-    #[arg(long, value_name = "REGISTRAR")]
+    #[arg(long, value_name = "REGISTRAR", value_parser = crate::registrar::parse_name)]
     by: String,
     /// The first of them: a date such as 2027-01-31T12:00:00Z, or an age such as 2h
-    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    #[arg(long, value_name = "TIME", value_parser = crate::values::since)]
     since: SystemTime,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]

@@ -49,8 +49,8 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// How long to wait for the outcome of each update
-    #[arg(long, value_name = "TIME", default_value = "20s")]
-    timeout: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "20s", value_parser = crate::values::duration)]
+    timeout: Duration,
     /// Keep the sites' signatures in this folder, for `septet receipt verify`
     #[arg(long, value_name = "DIR")]
     receipts: Option<PathBuf>,
@@ -69,7 +69,7 @@ pub struct Options {
 
 /// Runs the command, and returns its exit status.
 pub fn run(options: Options) -> Result<ExitCode> {
-    ensure!(*options.timeout <= MAX_TIMEOUT, "--timeout can be 12 hours at most");
+    ensure!(options.timeout <= MAX_TIMEOUT, "--timeout can be 12 hours at most");
     let cluster = Cluster::load(&options.cluster)?;
     cluster.zone_key().with_context(|| format!("{}: bad dnskey", options.cluster.display()))?;
     if let Some(dir) = &options.receipts {
@@ -98,7 +98,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         .build()?;
     let _inside = runtime.enter();
     let new = if options.parallel { Pipeline::parallel } else { Pipeline::serial };
-    let pipeline = new(&cluster, key, *options.timeout);
+    let pipeline = new(&cluster, key, options.timeout);
     if options.parallel {
         stop_on_signal(pipeline.clone())?;
     }
