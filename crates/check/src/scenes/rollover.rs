@@ -45,7 +45,10 @@ fn retire(stage: &mut Stage, founding: u8, cancels: bool) -> Result<()> {
     let ds = keys[usize::from(!cancels)]["ds"].as_str().context("the status lacks a key")?;
     let ds = ds.replacen(" 3600 IN ", &format!(" {DS_TTL_S} IN "), 1);
     let header = ";; ->>HEADER<<- status: NOERROR\n;; flags: qr aa; ANSWER: 1\n;; ANSWER SECTION:";
-    std::fs::write(stage.fleet.dir.join("parent.ds"), format!("{header}\n{ds}"))?;
+    std::fs::write(
+        stage.fleet.dir.join("parent.ds"),
+        format!("{header}\n. 60 IN NS ns.\n{header}\n{ds}\n;; SERVER: 127.0.0.2#53(ns.)"),
+    )?;
     if !cancels {
         let mut retired =
             Fault::begin("the old DS has left all caches", Effect::KeyRetired, &SITES);

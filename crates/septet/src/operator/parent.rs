@@ -1,7 +1,8 @@
 //! Checks the parent's DS records before a key is retired.
 //!
 //! Rule: no key is retired while the parent has its DS, or lacks that of the key which stays. Only an
-//! authoritative reply shows either, and only a digest that was computed here shows the second.
+//! authoritative reply shows either, and only a digest that was computed here shows the second. The file
+//! must have the parent's NS set, and such a reply from each server in it.
 
 use super::replies::{self, Record, Reply};
 use crate::process::say;
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use septet_ledger::keys::{Stage, ZoneKeys};
 use septet_server::text_file;
 use septet_zone::Name;
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, net::IpAddr, path::Path};
 
 /// Fails unless the replies in `file` allow key `tag` to go after `ttl_s`.
 pub(super) fn check(
@@ -24,8 +25,8 @@ pub(super) fn check(
     }
     let file = file.with_context(|| {
         format!(
-            "give --parent-ds FILE, with what `dig @SERVER {} DS` prints for each of the parent's \
-             servers. If one lacks the other key's DS, this order makes the zone bogus",
+            "give --parent-ds FILE, with what `dig PARENT NS` prints, and `dig @SERVER {} DS` for each \
+             of those servers. If one lacks the other key's DS, this order makes the zone bogus",
             origin.fmt_with_dot()
         )
     })?;
@@ -43,38 +44,61 @@ fn judge(text: &str, origin: &Name, order: (u16, u32), keys: &ZoneKeys) -> Resul
     let all = replies::read(text)?;
     let names_server =
         |it: &&Record| it.rtype == "NS" && it.owner != *origin && origin.ends_with(&it.owner);
-    // The parent's NS set can only add to what is demanded, so it may come from a resolver.
+    // The parent's NS set may come from a resolver, and so may its servers' addresses.
     let is_ns_set = |it: &&Reply| {
-        !it.answer.is_empty()
-            && it.answer.iter().all(|it| names_server(&it) || it.rtype == "RRSIG")
+        it.answer.iter().all(|it| names_server(&it) || it.rtype == "RRSIG")
             && it.answer.iter().any(|it| names_server(&it))
     };
-    let proofs = Vec::from_iter(all.iter().filter(|it| !is_ns_set(it)));
+    let is_of_address = |it: &Reply| matches!(it.qtype.as_deref(), Some("a" | "aaaa"));
+    let proofs = Vec::from_iter(all.iter().filter(|it| !is_ns_set(it) && !is_of_address(it)));
     ensure!(!proofs.is_empty(), "it has no reply to a query for the DS");
     for reply in &proofs {
         judge_reply(reply, origin, order, keys)
             .with_context(|| format!("the reply at line {}", reply.line))?;
     }
-    let records = all.iter().flat_map(|it| it.answer.iter().chain(&it.rest));
-    let listed = BTreeSet::from_iter(
-        records.filter(names_server).map(|it| it.data.concat().to_ascii_lowercase()),
-    );
-    let replied =
-        BTreeSet::from_iter(proofs.iter().map(|it| it.server.as_ref().ok_or(it.line))).len();
+    let sets = all.iter().filter(|it| is_ns_set(it) && !it.has("tc"));
+    let zones = sets.flat_map(|it| &it.answer).filter(names_server).map(|it| &it.owner);
+    let parent = zones.max_by_key(|it| it.label_count()).context(
+        "it lacks the parent's NS set, so a server may be missing: add what `dig PARENT NS` prints",
+    )?;
     ensure!(
-        replied >= listed.len(),
-        "it names {} servers of the parent, and has replies of only {replied}: ask each of them",
-        listed.len()
+        is_parent(parent, origin, &proofs),
+        "it has the NS set of {}, and does not show that this is the parent: give the parent's, or \
+         ask for the DS with +dnssec",
+        parent.fmt_with_dot()
     );
-    Ok(match listed.len() {
-        0 => format!(
-            "servers of the parent that have replied: {replied}. The file lacks the parent's NS \
-             records, so check yourself that those are all"
-        ),
-        listed => {
-            format!("servers of the parent that have replied: {replied}, of {listed} that it names")
-        }
-    })
+    let records = Vec::from_iter(all.iter().flat_map(|it| it.answer.iter().chain(&it.rest)));
+    let mut servers = BTreeSet::new();
+    for Record { line, data, .. } in records.iter().copied().filter(names_server) {
+        let server = data.concat().to_ascii_lowercase().parse::<Name>();
+        servers.insert(server.with_context(|| format!("line {line} names no server"))?);
+    }
+    let lacking =
+        servers.iter().filter(|it| !proofs.iter().any(|reply| is_from(reply, it, &records)));
+    let lacking = Vec::from_iter(lacking.map(|it| it.fmt_with_dot().to_string()));
+    ensure!(
+        lacking.is_empty(),
+        "it has no reply from {}: ask each server by its name with dig, or add the replies that \
+         give its addresses",
+        lacking.join(", ")
+    );
+    Ok(format!("servers of the parent that have replied: {0}, of {0} that it names", servers.len()))
+}
+
+/// Whether no other zone can lie between `zone` and `origin`: there is no label for one, or `zone` signs the DS.
+fn is_parent(zone: &Name, origin: &Name, proofs: &[&Reply]) -> bool {
+    let signatures = proofs.iter().flat_map(|it| &it.answer).filter(|it| it.rtype == "RRSIG");
+    let mut signers = signatures.filter_map(|it| it.data.get(7)?.parse::<Name>().ok());
+    zone.label_count() + 1 == origin.label_count() || signers.any(|it| it == *zone)
+}
+
+/// Whether `server` was called by that name, or at an address that the `records` give it.
+fn is_from(reply: &Reply, server: &Name, records: &[&Record]) -> bool {
+    let own =
+        records.iter().filter(|it| it.owner == *server && ["A", "AAAA"].contains(&&*it.rtype));
+    let mut addresses = own.filter_map(|it| it.data.concat().parse::<IpAddr>().ok());
+    reply.server_name.as_ref() == Some(server)
+        || addresses.any(|it| Some(it) == reply.server_address)
 }
 
 fn judge_reply(
@@ -202,29 +226,40 @@ mod tests {
             };
             let (reply, other) = (|it: &[&str]| from("::1", it), from("::2", &[&new]));
             let sound = reply(&[&new]);
-            let servers = reply(&[". 9 IN NS a.", ". 9 IN NS b."]).replace(" aa ", " ra ");
+            let ns_set = |records: &[&str]| reply(records).replace(" aa ", " ra ");
+            let address = |it: &str| reply(&[it]).replace("IN\tDS", "IN\tAAAA");
+            let at_a = address("a. 9 IN AAAA ::1") + &address("a. 9 IN AAAA ::3");
+            let only_a = ns_set(&[". 9 IN NS a."]) + &at_a;
+            let unplaced = ns_set(&[". 9 IN NS a.", ". 9 IN NS B."]);
+            let servers = unplaced.clone() + &at_a + &address("b. 9 IN AAAA ::2");
             let empty = from("::2", &[]);
             let headless = &empty[empty.find(";; QUESTION").unwrap()..];
             for (text, expected) in [
                 (sound.clone() + headless, "no header"),
                 (headless.to_owned() + &sound, "no header"),
-                (sound.clone(), "replied: 1. The file lacks"),
+                (sound.clone(), "lacks the parent's NS set"),
+                (sound.clone() + &other, "lacks the parent's NS set"),
+                (only_a.replace(" ra ", " ra tc ") + &sound, "lacks the parent's NS set"),
+                (servers.clone() + &sound + &from("::3", &[&new]), "no reply from b."),
+                (unplaced + &sound + &other, "no reply from a., b."),
+                (only_a.clone() + &other, "no reply from a."),
                 (servers.clone() + &sound + &other, "replied: 2, of 2"),
-                ((sound.clone() + &other).replace('\n', "\r"), "replied: 2"),
-                ((sound.clone() + &other).replace('\n', "\r\n"), "replied: 2"),
-                (reply(&[&format!("{start} {end}")]), "replied: 1"),
+                ((servers.clone() + &sound + &other).replace('\n', "\r"), "replied: 2"),
+                ((servers.clone() + &sound + &other).replace('\n', "\r\n"), "replied: 2"),
+                (reply(&[&format!("{start} {end}")]) + &only_a, "replied: 1"),
                 (
                     reply(&[&new.replace(" 2 ", " 2 (\n\t").replace("3600", "1h")])
-                        .replace(end, &format!("{end} )")),
+                        .replace(end, &format!("{end} )"))
+                        + &only_a,
                     "replied: 1",
                 ),
-                (reply(&[&ds(1, 1, 1)]), "replied: 1"),
-                (reply(&[&ds(1, 4, 4), foreign]), "replied: 1"),
-                (reply(&[]).replace("qr aa ", "") + &sound, "replied: 1"),
+                (reply(&[&ds(1, 1, 1)]) + &only_a, "replied: 1"),
+                (reply(&[&ds(1, 4, 4), foreign]) + &only_a, "replied: 1"),
+                (reply(&[]).replace("qr aa ", "") + &sound + &only_a, "replied: 1"),
                 ("none\r\n".into(), "you vouch"),
                 (servers.clone(), "no reply to a query for the DS"),
-                (servers.clone() + &sound, "replies of only 1"),
-                (servers.clone() + &sound + &sound, "replies of only 1"),
+                (servers.clone() + &sound, "no reply from b."),
+                (servers.clone() + &sound + &sound, "no reply from b."),
                 (sound.clone() + "dig: couldn't get address for 'b.': not found", "not replied"),
                 (sound.clone() + ";; no servers could be reached", "not replied"),
                 (sound.clone() + ";; ERROR: failed to query server b@53(UDP)", "not replied"),
@@ -259,5 +294,42 @@ mod tests {
                 assert!(said.contains(expected), "{said}\n{text}");
             }
         }
+    }
+
+    /// dig 9.18 names the server in its last lines, and 9.16 only in its first.
+    #[test]
+    fn a_reply_counts_for_the_name_by_which_dig_called_and_only_for_the_true_parent() {
+        let origin: Name = "quill.co.example.".parse().unwrap();
+        let keys = Log::serving(1, 0).affairs().zone_keys().unwrap();
+        let (key, old_tag) = (keys.signing[0].public, !keys.signing[0].public.id().tag);
+        let reply = |first: &str, last: &str, records: &str| {
+            let text = TOOLS[0].replace("@HOST", first).replace("HOST#53(HOST)", last);
+            text.replace("COUNT", &records.lines().count().to_string()).replace("RECORDS", records)
+        };
+        let verdict = |zone: &str, signer: &str, [first, last]: [&str; 2]| {
+            let signature = format!("{origin}. 9 IN RRSIG DS 13 3 9 2 1 7 {signer} AAAA");
+            let ds = format!("{}\n{signature}", key.ds_text(&origin));
+            let text = reply("", "::9#53(::9)", &format!("{zone} 9 IN NS a.\n{zone} 9 IN NS b."))
+                + &reply("@a.", "::1#53(a.)", &ds)
+                + &reply(first, last, &ds);
+            judge(&text, &origin, (old_tag, 3_600), &keys).unwrap_or_else(|it| format!("{it:#}"))
+        };
+        let parent = "co.example.";
+        for (second, expected) in [
+            (["@b", "::2#53(::2)"], "replied: 2, of 2"),
+            (["@a @B.", "::2#53(B.)"], "replied: 2, of 2"),
+            (["@a @b", "::1#53(::1)"], "no reply from b."),
+            (["@b", "::1#53(a)"], "no reply from b."),
+            (["@::1", "::1#53(::1)"], "no reply from b."),
+            (["@a.", "127.0.0.1#53(a.)"], "no reply from b."),
+        ] {
+            let said = verdict(parent, parent, second);
+            assert!(said.contains(expected), "{second:?}: {said}");
+        }
+        let second = ["@b.", "::2#53(b.)"];
+        assert!(verdict("example.", "example.", second).contains("replied: 2, of 2"));
+        assert!(
+            verdict("example.", parent, second).contains("does not show that this is the parent")
+        );
     }
 }

@@ -5,9 +5,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use septet_zone::Name;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net::IpAddr};
 
 const HEADER: &str = "->>header<<-";
+/// dig repeats its arguments after this.
+const BANNER: &str = "<<>> dig ";
 /// Comments by which the tools say that a query has got no reply.
 const FAILURES: [&str; 4] =
     ["no servers could be reached", "error:", "can't resolve", "couldn't get address"];
@@ -19,12 +21,16 @@ pub(super) struct Reply {
     pub line: usize,
     /// Its flags, and the other words of its header such as `noerror`, in lower case.
     header: Vec<String>,
-    /// As the tool names it, if it does.
-    pub server: Option<String>,
+    /// The name by which its server was called. Only dig prints that.
+    pub server_name: Option<Name>,
+    pub server_address: Option<IpAddr>,
+    /// The type in its question, in lower case.
+    pub qtype: Option<String>,
     pub answer: Vec<Record>,
     /// Those of the other sections.
     pub rest: Vec<Record>,
-    is_in_answer: bool,
+    /// The title of the section that is being read.
+    section: String,
     /// The titles of its sections, and which of its other lines have come.
     parts: BTreeSet<String>,
 }
@@ -42,6 +48,7 @@ pub(super) struct Record {
 pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let (mut replies, mut lines) = (Vec::<Reply>::new(), (1..).zip(text.lines().map(str::trim)));
+    let mut called = None;
     while let Some((number, line)) = lines.next() {
         let lower = line.to_ascii_lowercase();
         ensure!(
@@ -49,8 +56,17 @@ pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
             "line {number}: a server has not replied, so ask all of them again"
         );
         if line.starts_with(';') {
-            if lower.contains(HEADER) {
-                replies.push(Reply { line: number, ..Reply::default() });
+            if lower.contains(BANNER) {
+                let servers = lower.split_whitespace().filter_map(|it| it.strip_prefix('@'));
+                called = <[_; 1]>::try_from(Vec::from_iter(servers))
+                    .ok()
+                    .and_then(|[it]| it.parse().ok());
+            } else if lower.contains(HEADER) {
+                replies.push(Reply {
+                    line: number,
+                    server_name: called.take(),
+                    ..Reply::default()
+                });
             }
             let mut headless = Reply::default();
             let is_first = replies.last_mut().unwrap_or(&mut headless).take_comment(&lower);
@@ -70,7 +86,8 @@ pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
             else {
                 bail!("line {number} is no record with a TTL below a reply's header: {AS_PRINTED}");
             };
-            if reply.is_in_answer { &mut reply.answer } else { &mut reply.rest }.push(record);
+            let is_in_answer = reply.section == "answer section:";
+            if is_in_answer { &mut reply.answer } else { &mut reply.rest }.push(record);
         }
     }
     for Reply { line, header, answer, .. } in &replies {
@@ -103,13 +120,20 @@ impl Reply {
             self.header.extend(words.map(String::from));
             part
         } else if text.ends_with("section:") {
-            self.is_in_answer = text == "answer section:";
+            self.section = text.into();
             text
         } else if let Some(rest) = text.strip_prefix("server: ").or(text.strip_prefix("from ")) {
+            // `ADDRESS#53(NAME)` from dig, `ADDRESS@53(UDP)` from kdig, and `ADDRESS` from drill.
             let server = rest.split_whitespace().next().unwrap_or_default();
-            self.server = Some(server.replace("(udp)", "").replace("(tcp)", ""));
+            self.server_address = server.split(['#', '@']).next().and_then(|it| it.parse().ok());
+            let name = server.split(['(', ')']).nth(1).filter(|_| server.contains('#'));
+            let name = name.filter(|it| it.parse::<IpAddr>().is_err());
+            self.server_name = name.and_then(|it| it.parse().ok()).or(self.server_name.take());
             "server"
         } else {
+            if self.section == "question section:" && self.qtype.is_none() {
+                self.qtype = text.split_whitespace().last().map(String::from);
+            }
             return true;
         };
         self.parts.insert(part.into())
@@ -121,7 +145,7 @@ impl Record {
         let mut words = words.iter().copied().filter(|it| !["(", ")"].contains(it)).peekable();
         let (owner, ttl) = (words.next().filter(|it| it.ends_with('.'))?, words.next()?);
         // With +ttlunits it is such as `1d`.
-        let ttl_s = ttl.parse().or_else(|_| humantime::parse_duration(ttl).map(|it| it.as_secs()));
+        let ttl_s = crate::values::ttl_s(ttl);
         words.next_if(|it| it.eq_ignore_ascii_case("IN"));
         let rtype = words.next()?.to_ascii_uppercase();
         let data = words.map(String::from).collect();

@@ -88,7 +88,8 @@ fn a_rollover_to_algorithm_13_is_secure_at_every_step_and_through_recoveries() {
     let at_parent = |ds: &str| {
         let header =
             ";; ->>HEADER<<- status: NOERROR\n;; flags: qr aa; ANSWER: 1\n;; ANSWER SECTION:";
-        fs::write(shell.folder.join("parent.ds"), format!("{header}\n{ds}")).unwrap()
+        let text = format!("{header}\n. 60 IN NS ns.\n{header}\n{ds}\n;; SERVER: ::1#53(ns.)");
+        fs::write(shell.folder.join("parent.ds"), text).unwrap()
     };
     at_parent(&keys(&shell)[0]["ds"].as_str().unwrap().replace(" 3600 IN ", " 2 IN "));
     old.fail(&format!("{retire} --out early.json"), "the parent still has the DS");

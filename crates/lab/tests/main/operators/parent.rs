@@ -136,11 +136,9 @@ fn a_rollover_is_secure_while_the_parent_follows_the_cds_and_a_rescue_keeps_the_
     let cds = dig(mirror, "+short quill. CDS");
     assert!(cds.contains(" 13 2 "), "{cds}");
     public.tell_parent(&format!("delete quill. DS\nadd quill. DS {}", cds.trim()));
-    fs::write(
-        shell.folder.join("parent.ds"),
-        dig(SocketAddr::new(outside::Internet::HOST.parse().unwrap(), 53), "+all quill. DS"),
-    )
-    .unwrap();
+    let root = SocketAddr::new(outside::Internet::HOST.parse().unwrap(), 53);
+    let replies = ["+all . NS", "+all ns. A", "+all quill. DS"].map(|it| dig(root, it));
+    fs::write(shell.folder.join("parent.ds"), replies.concat()).unwrap();
     let old = shell.with("TAG", &keys(&shell)[0]["tag"]).with("TTL", format!("{}s", TTL_S + 1));
     order(&old, step(ROLL, "operator propose retire-key").trim_start_matches("operator propose "));
     reach(&mut public, &["withdrawn", "active"]);
