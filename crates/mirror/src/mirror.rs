@@ -17,9 +17,10 @@ use septet_follower::{
 };
 use septet_ledger::{CannotVote, ClockWay, Phase, RosterProof, Status};
 use septet_protocol::{
-    Identity, encode,
+    Identity, Peer, encode,
     leases::SUBLEASE,
     mirror::{Challenge, Recency, Session, ToMirror, ToReplica, Voices, best_view},
+    pauses::PauseWatch,
     secondaries, status_of_view,
 };
 use septet_server::{Exposed, Journal, Served, View};
@@ -76,6 +77,7 @@ struct State {
     leaves: Trie,
     /// By port: it has yet to make its first call, or a replica has taken a call and has not replied to an ask yet.
     is_fetching: [bool; 2],
+    pauses: PauseWatch,
 }
 
 /// The incarnation at the other end of a link.
@@ -152,6 +154,7 @@ impl Mirror {
                 sessions,
                 leaves,
                 is_fetching: [true; 2],
+                pauses: PauseWatch::new(Default::default(), 0),
             }),
             Exposed::on_demand(),
         );
@@ -425,6 +428,7 @@ impl Mirror {
     /// A sublease costs each update some time, so only a mirror that can use one asks for it.
     fn wants_sublease(&self, port: usize, now: Duration) -> bool {
         let can_time_it = match self.node.clock_way.get() {
+            _ if self.exposed.has_missed_a_pause() => false,
             None | Some(ClockWay::Peers) => false,
             Some(ClockWay::NeverPaused) => true,
             Some(_) => self.exposed.clock_health(now).round_trip.is_some(),
@@ -482,6 +486,10 @@ impl Mirror {
             let is_heeded = state.heeded(now).any(|it| it.identity == identity);
             let linked = state.sessions[port].as_mut().context("it has no session")?;
             linked.session.time_reply(now);
+            if is_heeded {
+                let replica = Peer { site: self.node.site, identity };
+                state.pauses.hear_replica(replica, &linked.session, now);
+            }
             let since = linked.unheeded_since.unwrap_or(now);
             let is_passed_over = linked.is_in_force && !is_heeded && !state.voices.heeds(identity);
             linked.unheeded_since = is_passed_over.then_some(since);
@@ -537,8 +545,20 @@ impl Mirror {
                  replica: check this machine's date, and the site's token"
             );
         }
+        let is_never_paused = self.node.clock_way.get() == Some(&ClockWay::NeverPaused);
+        let seen = |since, until| match is_never_paused {
+            true => Some(Duration::ZERO),
+            false => self.exposed.parted(since, until),
+        };
+        if state.pauses.is_one_missed(seen, now) && !self.exposed.has_missed_a_pause() {
+            tracing::warn!(
+                "the replica shows that this machine was paused, and it did not notice: it may have \
+                 given stale answers, and from now on each waits for the replica"
+            );
+            self.exposed.distrust_clock();
+        }
         let mut view = best_view(state.heeded(now).map(|it| &it.session), now);
-        if self.node.clock_way.get() == Some(&ClockWay::NeverPaused) {
+        if is_never_paused && !self.exposed.has_missed_a_pause() {
             view.lease_until = view.lease_until.max(view.granted_until);
         }
         self.exposed.publish(self.node.hooks.publish(view));

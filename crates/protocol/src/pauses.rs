@@ -2,11 +2,13 @@
 //!
 //! A renewal says when its sender heard one of this replica's asks, and when it was sent. If more time
 //! lies between those moments at the peer than has passed here, this machine stood still. No delay on
-//! the way can feign that. Hostile peers can, so it takes f + 1 sites.
+//! the way can feign that. Hostile peers can, so it takes f + 1 sites. A mirror goes by the
+//! replies of its replica alone.
 
 use crate::{
     Identity, Peer,
     leases::{Message, Run, with_drift},
+    mirror::Session,
 };
 use septet_ledger::Site;
 use std::{collections::BTreeMap, time::Duration};
@@ -18,7 +20,7 @@ const CLAIM_LIFETIME: Duration = Duration::from_secs(5);
 /// A peer that has sent no renewal for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(60);
 
-/// That of one run of a replica.
+/// That of one run of a replica, or of a mirror.
 pub struct PauseWatch {
     run: Run,
     faults: usize,
@@ -55,11 +57,22 @@ impl PauseWatch {
         let [sent_at, held, asked_at] =
             [sent_at_us, grant.held_us, grant.asked_at_us].map(Duration::from_micros);
         let (asked_at, heard_at) = (asked_at.min(now), sent_at.saturating_sub(held));
-        let last =
-            self.last.insert(from.identity, Exchange { run: message.run, asked_at, heard_at });
-        if let Some(last) = last.filter(|it| it.run == message.run) {
+        self.compare(from, Exchange { run: message.run, asked_at, heard_at }, sent_at, now);
+    }
+
+    /// Takes the reply that a mirror's `session` has just received.
+    pub fn hear_replica(&mut self, from: Peer, session: &Session, now: Duration) {
+        if let Some((asked_at, heard_at)) = session.last_exchange() {
+            self.compare(from, Exchange { run: self.run, asked_at, heard_at }, heard_at, now);
+        }
+    }
+
+    /// The reply in `exchange` left at `sent_at` or later, by the peer's clock.
+    fn compare(&mut self, from: Peer, exchange: Exchange, sent_at: Duration, now: Duration) {
+        let run = exchange.run;
+        if let Some(last) = self.last.insert(from.identity, exchange).filter(|it| it.run == run) {
             let passed_here = with_drift(now.saturating_sub(last.asked_at));
-            let length = sent_at.saturating_sub(last.heard_at + passed_here);
+            let length = sent_at.saturating_sub(last.heard_at.saturating_add(passed_here));
             if length >= SHORTEST {
                 self.claims.insert(from.site, Claim { since: last.asked_at, until: now, length });
             }

@@ -165,7 +165,7 @@ fn serve() -> Result<()> {
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let mut line = String::new();
     io::stdin().read_line(&mut line).context("cannot hear the warden")?;
-    let MirrorHandout { config, genesis, key, roster, inheritance, bequest } =
+    let MirrorHandout { config, genesis, key, roster, has_missed_a_pause, inheritance, bequest } =
         serde_json::from_str(&line).context("a mirror must be started by `septet mirror run`")?;
     let adopt = |pipe: Option<i32>| pipe.map(|it| septet_server::adopt(it).map(File::from));
     let (inheritance, bequest) = (adopt(inheritance).transpose()?, adopt(bequest).transpose()?);
@@ -182,6 +182,9 @@ fn serve() -> Result<()> {
     let mut mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
     mirror.node.clock_way.get_or_init(|| way);
     clock.start(&mirror.exposed).context("cannot start the outside clock")?;
+    if has_missed_a_pause {
+        mirror.exposed.distrust_clock();
+    }
     let has_secondaries = config.dns.secondaries != Default::default();
     let ixfr_mb = config.ixfr_mb.unwrap_or(if has_secondaries { DEFAULT_IXFR_MB } else { 0 });
     let journal = Journal::new(ixfr_mb as usize * 1_000_000, septet_protocol::are_of_one_history);

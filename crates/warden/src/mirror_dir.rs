@@ -65,6 +65,9 @@ pub struct MirrorHandout {
     /// The encoding of the latest [roster](septet_ledger::RosterProof) that an earlier process has seen.
     #[serde(with = "hex")]
     pub roster: Vec<u8>,
+    /// An earlier process has reported that.
+    #[serde(default)]
+    pub has_missed_a_pause: bool,
     /// The descriptor of the pipe from its predecessor, if it has one.
     pub inheritance: Option<i32>,
     /// That of the pipe to its successor.
@@ -93,6 +96,10 @@ impl MirrorFolder {
 
     pub(crate) fn roster_file(&self) -> PathBuf {
         self.0.join("roster")
+    }
+
+    pub(crate) fn missed_pause_file(&self) -> PathBuf {
+        self.0.join("missed-pause")
     }
 
     fn genesis_file(&self) -> PathBuf {
@@ -131,6 +138,7 @@ impl MirrorFolder {
             genesis,
             key: key.with_context(|| format!("{} is damaged", self.key_file().display()))?,
             roster: std::fs::read(self.roster_file()).unwrap_or_default(),
+            has_missed_a_pause: files::exists(&self.missed_pause_file()).unwrap_or(true),
             inheritance: None,
             bequest: None,
         })

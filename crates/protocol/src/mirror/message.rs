@@ -137,6 +137,8 @@ impl Header {
 pub struct Cover {
     /// The last that had arrived when the view was loaded.
     pub asked: Stamp,
+    /// When that had arrived, on the replica's uptime. It can show the mirror a [pause](crate::pauses).
+    pub heard_at_us: u64,
     /// The last whose arrival its lease covers.
     pub leased: Stamp,
     /// The view also covers the queries that arrive for this long after that ask left.

@@ -89,6 +89,12 @@ impl Session {
         self.round_trip = Some(self.round_trip.map_or(taken, |it| it.min(taken)));
     }
 
+    /// When the last ask that has had a reply left, and when it arrived by the replica's clock.
+    pub fn last_exchange(&self) -> Option<(Duration, Duration)> {
+        let Cover { asked, heard_at_us, .. } = self.cover;
+        (asked.0 > 0).then(|| (Duration::from_nanos(asked.0), Duration::from_micros(heard_at_us)))
+    }
+
     /// The shortest time from an ask to its reply.
     pub fn round_trip(&self) -> Option<Duration> {
         self.round_trip
@@ -166,7 +172,7 @@ impl Session {
     /// Rule: a view covers no query that arrived after the last ask left. Only a mirror that can rule out a
     /// pause goes by its grant as well.
     fn take_cover(&mut self, cover: Cover) -> Result<(), Breach> {
-        let Cover { asked, leased, sublease_us, pledged, spared, current } = cover;
+        let Cover { asked, leased, sublease_us, pledged, spared, current, heard_at_us: _ } = cover;
         if asked.max(leased).max(pledged).max(spared).max(current) > self.asked {
             return Err(Breach::Unasked);
         }

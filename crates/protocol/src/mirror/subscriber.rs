@@ -106,6 +106,7 @@ impl Subscriber {
     pub fn news(&mut self, Bulletin { view, named, sets, outlook }: &Bulletin) -> Option<News> {
         let cover = Cover {
             asked: self.last_ask_by(Duration::MAX),
+            heard_at_us: self.asks.back().map_or(0, |(arrived, _)| arrived.as_micros() as u64),
             leased: self.last_ask_by(view.lease_until),
             sublease_us: self.sublease(view).as_micros() as u32,
             pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),

@@ -7,10 +7,11 @@ use septet_ledger::{
     testing::{Log, site_key},
 };
 use septet_protocol::{
-    are_of_one_history,
+    Peer, are_of_one_history,
     mirror::{
         Breach, Bulletin, Cover, Session, Stamp, Subscriber, ToMirror, ToReplica, Voices, best_view,
     },
+    pauses::PauseWatch,
     served,
 };
 use septet_server::{Denials, Fences, Outage, Served, Unsealed, View, Wait};
@@ -110,6 +111,25 @@ fn a_sublease_counts_from_its_ask_if_it_is_offered_and_ends_with_the_replicas_le
     assert_eq!([1_012, 1_010, 1_009].map(offered).map(sublease), [2, 0, 0].map(|ms| ms * MS));
     let clocked = |read_ms: u32| View { clocked: read_ms * MS..1_013 * MS, ..offered(1_011) };
     assert_eq!([1_011, 1_009].map(clocked).map(sublease), [3, 1].map(|ms| ms * MS));
+}
+
+#[test]
+fn its_replicas_replies_show_a_mirror_a_pause_and_no_delay_feigns_one() {
+    let [version] = versions();
+    let is_missed = |[paused_ms, delay_ms]: [u32; 2], seen| {
+        let (mut link, mut watch) = (Link::new(&version), PauseWatch::new([0; 16], 0));
+        for (at_ms, paused_ms, delay_ms) in [(10, 0, 0), (110, paused_ms, delay_ms)] {
+            let ToReplica::Ask(stamp) = link.1.ask(at_ms * MS) else { panic!("that is no ask") };
+            link.0.hear(stamp, (1_000 + at_ms + paused_ms + delay_ms) * MS);
+            link.tell(&leased(&version, 9_000)).unwrap();
+            let replica = Peer { site: 1, identity: [1; 32] };
+            watch.hear_replica(replica, &link.1, (at_ms + delay_ms + 1) * MS);
+        }
+        watch.is_one_missed(|_, _| Some(seen), 1_000 * MS)
+    };
+    assert!(is_missed([50, 0], MS));
+    assert!(!is_missed([50, 0], 50 * MS), "its clock saw it");
+    assert!(!is_missed([0, 800], MS), "the ask was held up");
 }
 
 #[test]

@@ -164,6 +164,7 @@ struct Told {
     has_served: bool,
     is_in_first_fetch: bool,
     is_transferring: bool,
+    has_missed_a_pause: bool,
     roster_height: u64,
     /// The longest that its replica has allowed, by the table of delays in force.
     query_wait: Duration,
@@ -191,6 +192,10 @@ impl Told {
         let transfers = septet_server::is_transferring();
         if std::mem::replace(&mut self.is_transferring, transfers) != transfers {
             warden::report(Report::Transferring(transfers));
+        }
+        if mirror.exposed.has_missed_a_pause() && !self.has_missed_a_pause {
+            self.has_missed_a_pause = true;
+            warden::report(Report::MissedPause);
         }
         let query_wait = mirror.exposed.view().wait_limit;
         if query_wait > self.query_wait {

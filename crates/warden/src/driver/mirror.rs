@@ -230,6 +230,14 @@ impl Warden {
                     process.retirement_limit = process.retirement_limit.max(limit);
                 }
             }
+            // Each later process reports it again, so a write that has failed is repeated.
+            Report::MissedPause => {
+                self.handout.has_missed_a_pause = true;
+                let text = "This mirror was paused without noticing, and so asks its replica about \
+                            every query. See docs/site.md#paused-machines before you delete this file.\n";
+                let kept = files::write(&self.folder.missed_pause_file(), text);
+                kept.unwrap_or_else(|error| warn!("{error:#}"));
+            }
             // Rule: a later process does not go back to an incarnation that has been replaced.
             Report::Moved(roster) if self.is_later(&roster) => {
                 let kept = files::write(&self.folder.roster_file(), &roster);
