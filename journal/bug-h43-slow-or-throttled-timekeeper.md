@@ -6,9 +6,10 @@
 
 **Cause.** One reply cleared the trouble. A late reply counted as a reading, or as none if its request had been forgotten.
 
-**Fix.** After any trouble the clock counts as failing until it has passed a whole tally. A reply that takes over 50 ms is no reading, and has a diagnosis of its own. The message for silence names the rate limit too, since ntpsec drops requests without a word.
+**Fix.** After any trouble the clock counts as failing until it has done well for as long as its last rest. One good tally was tried first, and a server that answers a quarter of the requests passed one by chance within 90 s.
+A reply that takes over 50 ms is no reading, and has a diagnosis of its own. The message for silence names the rate limit too, since ntpsec drops requests without a word.
 
-**Cost.** The status calls a timekeeper failing for up to 2 s after it has come back, although the site uses it already. `site check` waits a second for a silent one.
+**Cost.** The status calls a timekeeper failing for up to 18 s after it has come back, although the site uses it already. `site check` waits a second for a silent one.
 
 **Left.** A timekeeper that is under 50 ms away is used even if the peers are nearer. The status shows what it adds.
 

@@ -67,7 +67,7 @@ pub struct Client {
     is_slow: bool,
     /// It lasts until the next reply that counts.
     pub trouble: Option<Trouble>,
-    /// There has been trouble, and the server has not been judged well since.
+    /// There has been trouble, and the server has not yet done well for as long as its last rest.
     pub is_suspect: bool,
 }
 
@@ -134,7 +134,8 @@ impl Client {
             self.leave_alone(trouble, now + self.rest);
             self.is_slow = false;
         } else {
-            (self.rest, self.is_suspect) = (self.rest.saturating_sub(now - since), false);
+            self.rest = self.rest.saturating_sub(now - since);
+            self.is_suspect &= !self.rest.is_zero();
         }
     }
 
@@ -313,12 +314,12 @@ mod tests {
     fn a_server_is_suspect_from_any_trouble_until_it_is_judged_well() {
         let (_, mut client) = requests_in_a_minute(|_| None);
         let (from, mut trusted_at) = (client.due_at(), None);
-        for now in (0..3_000).map(|count| from + count * 1_000 * US) {
+        for now in (0..20_000).map(|count| from + count * 1_000 * US) {
             if let Some(request) = client.request(now, rand::random) {
                 client.receive(&reply_to(request, b"INIT", now), now).unwrap();
             }
             trusted_at = trusted_at.or((!client.is_suspect).then_some(now));
         }
-        assert!(trusted_at.is_some_and(|it| it >= from + JUDGED_AFTER.1), "{trusted_at:?}");
+        assert!(trusted_at.is_some_and(|it| it >= from + RESTS[1]), "{trusted_at:?}");
     }
 }
