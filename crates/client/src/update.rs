@@ -191,6 +191,21 @@ impl Update {
         }
     }
 
+    /// As [`Self::sign`], with the dates that `nsupdate` gives. That is for benchmarks: it gains nothing,
+    /// and some replies come later.
+    pub fn sign_as_nsupdate(
+        &self,
+        key: &RegistrarKey,
+        now: SystemTime,
+    ) -> Result<SignedUpdate, Refusal> {
+        let (message, now_s) =
+            (self.encode(next_message_id(), rand::random()), signature_time(now));
+        let validity =
+            Validity { inception: now_s.wrapping_sub(300), expiration: now_s.wrapping_add(300) };
+        let signed = septet_ledger::update::sign(message, key.name(), &key.secret, validity);
+        SignedUpdate::from_bytes(signed.into(), &self.zone)
+    }
+
     /// Counts and lengths that overflow make a message far above the size limit, never sent.
     fn encode(&self, message_id: u16, nonce: [u8; 16]) -> Vec<u8> {
         let mut message = Vec::with_capacity(512);

@@ -155,7 +155,7 @@ fn load(
         let orders = Orders::Delay(proxies::Orders::new(&path, to));
         Client::spawn_all([orders].into_iter()).map(|it| delaying.extend(it))
     })?;
-    let updates = registrars::orders(run, cluster, &file, options.registrar_processes()?);
+    let updates = registrars::orders(run, cluster, &file, options)?;
     let mut updating = Client::spawn_all(updates.into_iter().map(Orders::Update))?;
     let mut asking = Client::spawn_all(options.demand().orders(run).map(Orders::Ask))?;
     let mut vying =

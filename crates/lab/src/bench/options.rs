@@ -43,6 +43,10 @@ pub struct Options {
     /// Registrars, unevenly large and busy
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub registrars: u32,
+    /// Every Nth registrar signs as `nsupdate` does, so that some of its replies must wait
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nsupdate_every: Option<u32>,
     /// Sockets that the queries come from
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
     pub resolvers: u32,

@@ -3,6 +3,7 @@
 
 use super::{
     Run,
+    options::Options,
     schedule::{Ended, Schedule},
 };
 use crate::cluster::Cluster;
@@ -21,6 +22,7 @@ use std::{
 pub(super) struct Orders {
     cluster_file: String,
     key_files: BTreeMap<u32, String>,
+    nsupdate_every: Option<u32>,
     errands: Vec<Errand>,
 }
 
@@ -40,11 +42,20 @@ pub(super) enum News {
     GivenUp { reason: String },
 }
 
-/// Deals the registrars out to at most this many processes, which find the cluster by `file`.
-pub(super) fn orders(run: &Run, cluster: &Cluster, file: &Path, processes: u32) -> Vec<Orders> {
+/// Deals the registrars out to processes, which find the cluster by `file`.
+pub(super) fn orders(
+    run: &Run,
+    cluster: &Cluster,
+    file: &Path,
+    options: &Options,
+) -> Result<Vec<Orders>> {
     let registrars = run.model.zone().registrars;
-    let processes = processes.min(registrars);
-    let idle = Orders { cluster_file: file.display().to_string(), ..Orders::default() };
+    let processes = options.registrar_processes()?.min(registrars);
+    let idle = Orders {
+        cluster_file: file.display().to_string(),
+        nsupdate_every: options.nsupdate_every,
+        ..Orders::default()
+    };
     let mut all = vec![idle; processes as usize];
     for number in 1..=registrars {
         let file = cluster.key_file(&format!("r{number}")).display().to_string();
@@ -57,7 +68,7 @@ pub(super) fn orders(run: &Run, cluster: &Cluster, file: &Path, processes: u32) 
         let errand = Errand { place, registrar, due_ns, script: change.script() };
         all[(registrar % processes) as usize].errands.push(errand);
     }
-    all
+    Ok(all)
 }
 
 pub(super) fn hear(run: &Run, news: News) {
@@ -80,6 +91,7 @@ pub(super) fn hear(run: &Run, news: News) {
 pub(super) fn run(orders: Orders) -> Result<()> {
     let cluster = septet_client::Cluster::load(&orders.cluster_file)?;
     let mut schedule = Schedule::new(&cluster, orders.key_files)?;
+    schedule.nsupdate_every = orders.nsupdate_every;
     for Errand { place, registrar, due_ns, script } in orders.errands {
         schedule.add(place, registrar, due_ns, &script)?;
     }

@@ -32,6 +32,8 @@ const OUTCOMES_AT_ONCE: usize = 1_024;
 pub(super) struct Schedule<'a, T> {
     cluster: &'a Cluster,
     registrars: BTreeMap<u32, (RegistrarKey, Client)>,
+    /// The registrars whose numbers are multiples of this sign as `nsupdate` does.
+    pub nsupdate_every: Option<u32>,
     entries: Vec<Entry<T>>,
     made_at: SystemTime,
     runtime: Runtime,
@@ -63,7 +65,14 @@ impl<'a, T: Send + 'static> Schedule<'a, T> {
         let load =
             |(number, file)| Ok((number, (RegistrarKey::load(file)?, first.sibling(cluster))));
         let registrars = key_files.into_iter().map(load).collect::<Result<_>>()?;
-        Ok(Self { cluster, registrars, entries: Vec::new(), made_at: SystemTime::now(), runtime })
+        Ok(Self {
+            cluster,
+            registrars,
+            nsupdate_every: None,
+            entries: Vec::new(),
+            made_at: SystemTime::now(),
+            runtime,
+        })
     }
 
     /// Signs the update in `script`, dated as if the load had begun when the schedule was made.
@@ -71,7 +80,11 @@ impl<'a, T: Send + 'static> Schedule<'a, T> {
         let update = script::parse(script, &self.cluster.origin)?.pop();
         let (key, client) = &self.registrars[&registrar];
         let date = self.made_at + Duration::from_nanos(due_ns);
-        let update = update.context("a planned update is empty")?.sign(key, date, DEFAULT_LIFETIME);
+        let update = update.context("a planned update is empty")?;
+        let update = match self.nsupdate_every.is_some_and(|it| registrar.is_multiple_of(it)) {
+            true => update.sign_as_nsupdate(key, date)?,
+            false => update.sign(key, date, DEFAULT_LIFETIME),
+        };
         self.entries.push(Entry { tag, due_ns, client: client.clone(), update });
         Ok(())
     }

@@ -66,6 +66,15 @@ fn the_registrars_can_be_far_from_the_sites_and_answers_can_wait_for_the_peers()
 }
 
 #[test]
+fn a_run_in_which_registrars_sign_as_nsupdate_does_is_clean() {
+    let report = report("--seconds 2 --updates 20 --nsupdate-every 2");
+    for field in ["wrong_answers", "missing_updates", "refused", "unsaved"] {
+        assert_eq!(report[field], 0, "{field} in {report}");
+    }
+    assert!(report["saved"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn a_run_through_a_guard_is_clean() {
     let report = report("--seconds 2 --updates 20 --guard fresh --guard-delay-ms 10");
     for field in ["wrong_answers", "stale_answers"] {

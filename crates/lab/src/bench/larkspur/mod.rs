@@ -158,6 +158,7 @@ impl Options {
             checks: part(2_000).max(100),
             hostile: self.hostile.clone(),
             guard: None,
+            nsupdate_every: None,
             guard_delay_ms: None,
             ask_hostile: true,
             asked: None,
