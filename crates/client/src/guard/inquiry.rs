@@ -4,7 +4,7 @@
 //! of version *h* goes out unmarked when both of these hold:
 //!
 //! - **It is not too old.** f+1 sites have read, for this query, the same leaves or a version no
-//!   later than *h*. If the answer shows a serial, only versions count.
+//!   later than *h*. If the answer shows a serial or is a signature alone, only versions count.
 //! - **It is not too new.** f+1 sites have read the same leaves, or have exposed *h*. Here too only
 //!   versions count for a serial. Else a liar with a seal that no honest site has
 //!   exposed yet could raise the guard's floor above all of them.

@@ -56,6 +56,8 @@ pub struct Reading<'a> {
     shows: Shows,
     /// That of a denial, if the digest covers it.
     serial: Option<u32>,
+    /// The answer may be a signature alone. The digest covers neither that nor the data that it signs.
+    is_of_signature: bool,
     /// The hosts of an RRset before this index have their addresses looked up.
     pub(super) hosts: usize,
 }
@@ -108,7 +110,9 @@ impl<'a> Reading<'a> {
         });
         let hosts = recorder.hosts.get();
         let serial = answerer.inexact_serial().filter(|_| shows == Shows::Denial);
-        (!recorder.lacked.get()).then_some(Reading { leaves, facts, parts, shows, serial, hosts })
+        let is_of_signature = query.qtype() == Rtype::RRSIG;
+        let reading = Reading { leaves, facts, parts, shows, serial, is_of_signature, hosts };
+        (!recorder.lacked.get()).then_some(reading)
     }
 
     /// What the answer says of the zone.
@@ -171,7 +175,7 @@ impl<'a> Reading<'a> {
 
     /// Whether two answers with the same digest say the same.
     pub fn is_all_in_digest(&self) -> bool {
-        self.shows == Shows::Leaves || self.serial.is_some()
+        !self.is_of_signature && (self.shows == Shows::Leaves || self.serial.is_some())
     }
 
     /// The proof of the leaves. None unless `snapshot` has them.

@@ -744,3 +744,30 @@ async fn no_old_address_is_passed_on_that_an_earlier_proof_had_no_room_for() {
     }
     assert_eq!(address().await, Some(12));
 }
+
+/// H24. The proof for such a query hides the data that is signed.
+#[tokio::test]
+async fn no_liar_gets_an_old_signature_through() {
+    let with_address = |height| {
+        let host = format!("host.quill. 60 IN A 192.0.2.{height}\n");
+        version_of(&host, &Default::default(), height, &FIRST, |_| {})
+    };
+    for liars in [[1, 2], [3, 4], [5, 6], [6, 7]] {
+        let stage = Stage::new(&ALL);
+        ALL.into_iter().for_each(|site| stage.show(site, leased(with_address(11))));
+        let guard = stage.guard(Mode::Fresh, &ALL).await;
+        let signature = async || {
+            let reply = exchange(&guard, &question("host.quill.", Rtype::RRSIG)).await;
+            assert_eq!(reply.header_counts().ancount(), 1);
+            reply.into_octets().split_off(2)
+        };
+        let old = signature().await;
+        for site in ALL {
+            match liars.contains(&site) {
+                true => stage.play(site, rewriting(with_address(11), |_| {})),
+                false => stage.show(site, leased(with_address(12))),
+            }
+        }
+        assert_ne!(signature().await, old, "{liars:?}");
+    }
+}
