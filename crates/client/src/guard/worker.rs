@@ -10,7 +10,10 @@ use super::{
     line::{Line, Rank, about_apex},
 };
 use crate::{RollbackDetector, floor::Floor, trust::Vouched};
-use domain::base::iana::{Class, ExtendedErrorCode, OptRcode, Rtype};
+use domain::base::{
+    Header,
+    iana::{Class, ExtendedErrorCode, OptRcode, Rtype},
+};
 use septet_ledger::Site;
 use septet_server::{Messages, TRANSFER_PROHIBITED, tsig, uptime};
 use septet_zone::{
@@ -160,12 +163,15 @@ impl Worker {
     /// to use TCP (RFC 1995 section 2).
     ///
     /// Rule: in either mode, f+1 sites vouch for this serial. The client would drop a mark.
+    /// Between two ticks the serial does not name the zone, so nobody is up to date by that.
     async fn answer_ixfr(&self, message: &[u8], query: &Query<'_>) -> (Vec<u8>, bool) {
         let about_soa = about_apex(&self.core, Rtype::SOA);
         let about_soa = Query::parse(&about_soa).expect("it is a query");
         let finding = self.inquire(&about_soa, Mode::Fresh).await.filter(|it| !it.marked);
+        let is_exact = finding.as_ref().is_some_and(|it| it.proof.seal().claim.is_exact());
         let soa = self.reply_from(finding, &about_soa, Transport::Tcp).await;
         match Messages::new(message, &[], None).soa_from(&soa) {
+            Some((_, true)) if !is_exact => (truncated(query), true),
             Some((reply, is_up_to_date)) => (reply, !is_up_to_date),
             None => (failure(query, OptRcode::SERVFAIL, Some(UNVOUCHED)), false),
         }
@@ -496,6 +502,13 @@ impl Worker {
         self.line(site).was_overtaken();
         self.core.sites.excuse(site, Excuse::Slow);
     }
+}
+
+/// A reply that sends the client to TCP (RFC 2181 section 9).
+fn truncated(query: &Query) -> Vec<u8> {
+    let mut reply = failure(query, OptRcode::NOERROR, None);
+    Header::for_message_slice_mut(&mut reply).set_tc(true);
+    reply
 }
 
 /// A reply with no records. It fits any transport.

@@ -73,8 +73,8 @@ async fn guard_for_ixfr(stage: &Stage, mode: Mode) -> Guard {
     guard
 }
 
-/// The serial in the reply to an IXFR from `theirs`, if that is the SOA alone: over UDP, and over TCP.
-async fn lone_soa(guard: &Guard, theirs: u32) -> [Option<u32>; 2] {
+/// The first reply to an IXFR from `theirs`: over UDP, and over TCP.
+async fn ixfr(guard: &Guard, theirs: u32) -> [Message<Vec<u8>>; 2] {
     let (origin, ttl) = (crate::origin(), Ttl::ZERO);
     let key = tsig_key(tempfile::tempdir().unwrap().path()).1;
     let mut request = MessageBuilder::new_vec().question();
@@ -90,6 +90,13 @@ async fn lone_soa(guard: &Guard, theirs: u32) -> [Option<u32>; 2] {
         let mut reply = Message::from_octets(reply.to_vec()).unwrap();
         tsig.answer(&mut reply, Time48::now()).unwrap();
         assert_eq!(reply.qtype(), Some(Rtype::IXFR));
+        reply
+    })
+}
+
+/// The serial in each, if that is the SOA alone.
+async fn lone_soa(guard: &Guard, theirs: u32) -> [Option<u32>; 2] {
+    ixfr(guard, theirs).await.map(|reply| {
         (reply.header().rcode() != Rcode::SERVFAIL).then(|| {
             assert!(reply.header().aa() && reply.header_counts().ancount() == 1);
             let mut soas = reply.answer().unwrap().limit_to::<Soa<_>>();
@@ -109,6 +116,19 @@ async fn an_ixfr_client_with_the_same_or_a_newer_serial_gets_the_soa_alone() {
     for theirs in [9, u32::MAX, 10 + (1 << 31)] {
         assert_eq!(lone_soa(&guard, theirs).await, [Some(10), None], "{theirs}");
     }
+}
+
+/// H21. It is sent to TCP, and there is to get the zone, which these sites cannot give.
+#[tokio::test]
+async fn no_ixfr_client_is_called_up_to_date_between_two_ticks() {
+    let stage = Stage::new(&ALL);
+    let guard = guard_for_ixfr(&stage, Mode::Fresh).await;
+    ALL.into_iter().for_each(|site| stage.show(site, leased(after_tick(10, 2))));
+    let said =
+        |it: Message<_>| (it.header().rcode(), it.header().tc(), it.header_counts().ancount());
+    let expected = [(Rcode::NOERROR, true, 0), (Rcode::SERVFAIL, false, 0)];
+    assert_eq!(ixfr(&guard, 10).await.map(said), expected);
+    assert_eq!(lone_soa(&guard, 9).await, [Some(10), None]);
 }
 
 #[tokio::test]
