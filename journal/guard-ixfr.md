@@ -13,4 +13,4 @@ The serials are compared by RFC 1982. One that is exactly 2³¹ away is neither 
 **Tests.** The two for IXFR in `client/tests/main/guard/transfer.rs`.
 
 **Tried against it** with a serial period of 3 s. Between two ticks, a client with the serial of the last one is called up to date, although an update has been saved since. Release 0.2.0 waited for the tick, and sent the zone.
-That was kept, since an IXFR at a site may trail by two periods too, and the manual now says so. An AXFR has every saved update.
+That was kept at first, since an IXFR at a site may trail by two periods too, and then [fixed](bug-h21-stale-secondary.md).

@@ -111,3 +111,15 @@ async fn a_restarted_guard_shows_no_soa_below_one_that_it_has_passed_on() {
     doubt(&stage, 10);
     assert_eq!(serial_in_denial(&start(&stage, folder.path()).await).await, None);
 }
+
+/// H25. The sites have saved updates up to serial 12.
+#[tokio::test]
+#[should_panic(expected = "it lacks saved updates")]
+async fn known_bug_176_a_denial_in_doubt_shows_no_old_serial() {
+    let stage = Stage::new(&SITES);
+    let guard = stage.guard(Mode::Fresh, &SITES).await;
+    assert_eq!(serial(&guard).await, Fresh(10));
+    doubt(&stage, 12);
+    let shown = serial_in_denial(&guard).await;
+    assert!(shown.is_none_or(|serial| serial >= 12), "it lacks saved updates: {shown:?}");
+}

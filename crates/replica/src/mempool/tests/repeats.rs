@@ -173,3 +173,14 @@ fn an_update_that_has_changed_nothing_does_not_wait() {
         assert_eq!(updates.map(|it| told(&mempool, it)), expected);
     }
 }
+
+/// Another program undoes the change, and no reply keeps `nsupdate` from making its bytes again.
+#[test]
+#[should_panic(expected = "both are told at once")]
+fn known_bug_860_a_change_that_another_program_has_undone_is_not_repeated_in_vain() {
+    let (mempool, updates) =
+        after_a_block(true, |log, now_s| [deletion(1, "x", now_s), ordinary(log, 1, 2)]);
+    let told = updates.map(|it| told(&mempool, it));
+    assert_eq!(told.map(|(code, _)| code), [0, 0]);
+    assert!(told.iter().any(|(_, wait)| !wait.is_zero()), "both are told at once");
+}
