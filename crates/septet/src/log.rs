@@ -56,7 +56,8 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let (proven, is_current) = septet_client::current_changes(&cluster).context(NO_PROOF)?;
     let (chain, registrars) = (&proven.chain, &proven.registrars);
     let named = |by: String| {
-        registrars.named(&by).with_context(|| format!("no registrar has the name {by}"))
+        let unknown = format!("no registrar has the name {by}");
+        older_sites::told(registrars.named(&by), &cluster, Level::V9, &unknown)
     };
     let by = by.map(named).transpose()?.map(Author::Registrar);
     let since_ms = since.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();

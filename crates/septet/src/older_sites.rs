@@ -25,8 +25,8 @@ fn refuse_by(reports: Vec<Option<Status>>, threshold: usize, needed: Level) -> R
     let Some(Status { release, max_level, .. }) = older.nth(threshold - 1) else { return Ok(()) };
     let release = release.map(|it| format!("release {}", printable(&it)));
     bail!(
-        "the sites run {}, of level {max_level}, and this needs level {needed}: until they are \
-         upgraded, use their release's `septet`, as docs/upgrading.md says",
+        "the sites run {}, of level {max_level}, and this needs level {needed}: \
+         docs/upgrading.md says which program to use until they are upgraded",
         release.as_deref().unwrap_or("an earlier release")
     )
 }

@@ -119,7 +119,8 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         .context("too few sites know this key: see `septet status`")?;
     let sender = Sender { standing, signer: signer.clone() };
     let by = proven.registrars.named(&options.by);
-    let by = by.with_context(|| format!("no registrar has the name {}", options.by))?;
+    let unknown = format!("no registrar has the name {}", options.by);
+    let by = older_sites::told(by, cluster, Level::V9, &unknown)?;
     let since_ms = options.since.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
     let trails = read_trails(cluster, &proven, by, since_ms)?;
 
