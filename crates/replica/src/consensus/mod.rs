@@ -112,7 +112,7 @@ impl<E: Runtime> Consensus<E> {
         self.health.note_started();
         let health = self.health.clone();
         self.ctx.child("probe").spawn(move |ctx| async move { health.probe_disk(ctx).await });
-        let mut engines: BTreeMap<u64, (Handle<()>, Alarm)> = BTreeMap::new();
+        let mut engines: BTreeMap<u64, (Handle<()>, Alarm, Arc<Sections<E>>)> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
@@ -128,9 +128,10 @@ impl<E: Runtime> Consensus<E> {
                 ahead = Some((epoch + 1, open(&mut muxes, epoch + 1).await?));
                 if let Some(scheme) = self.scheme(&progress, &affairs)? {
                     let alarm = Alarm::default();
-                    let sections = self.open_journal(epoch, &alarm).await?;
-                    let engine = self.engine((&progress, &affairs), scheme, sections, channels);
-                    engines.insert(epoch, (engine, alarm));
+                    let sections = Arc::new(self.open_journal(epoch, &alarm).await?);
+                    let engine =
+                        self.engine((&progress, &affairs), scheme, sections.clone(), channels);
+                    engines.insert(epoch, (engine, alarm, sections));
                 } else {
                     self.mempool.begin_term(None);
                     self.observe(&progress, &affairs, channels);
@@ -138,7 +139,8 @@ impl<E: Runtime> Consensus<E> {
             }
             // An engine takes a moment to end, and may yet find its journal gone. So its alarm
             // is dropped with it.
-            for (ended, (engine, ..)) in engines.extract_if(..stored_epoch, |_, _| true) {
+            for (ended, (engine, _, sections)) in engines.extract_if(..stored_epoch, |_, _| true) {
+                sections.close();
                 engine.abort();
                 self.health.pacemaker(|it| it.end_epoch(ended));
             }
@@ -148,7 +150,7 @@ impl<E: Runtime> Consensus<E> {
                 cleaned_below += 1;
             }
             let mut alarms: FuturesUnordered<_> =
-                engines.values().map(|(_, alarm)| alarm.clone().raised()).collect();
+                engines.values().map(|(_, alarm, _)| alarm.clone().raised()).collect();
             let raised = async {
                 match alarms.next().await {
                     Some(error) => error,
@@ -157,7 +159,7 @@ impl<E: Runtime> Consensus<E> {
             };
             let current = async {
                 match engines.get_mut(&epoch) {
-                    Some((engine, _)) => drop(engine.await),
+                    Some((engine, ..)) => drop(engine.await),
                     None => std::future::pending().await,
                 }
             };
@@ -239,7 +241,7 @@ impl<E: Runtime> Consensus<E> {
         &self,
         (progress, affairs): (&Progress, &Affairs),
         scheme: Scheme,
-        sections: Sections<E>,
+        sections: Arc<Sections<E>>,
         [votes, certificates, repairs]: EpochChannels,
     ) -> Handle<()> {
         let (epoch, timing) = (progress.epoch, &self.node.timing);
@@ -266,13 +268,13 @@ impl<E: Runtime> Consensus<E> {
         let parts = ((self.node.clone(), self.blocks.clone()), (leaders.clone(), timer.clone()));
         let open_votes = Arc::new(OpenVotes::new(parts.0, parts.1, epoch));
         let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, &open_votes);
-        let (sender, links_made) = (votes.0.clone(), self.links_made.clone());
         // After a rejoin, fewer than f + 1 signers of the last certificate may be left.
         let rejoined_view = scheme.rejoined_view().unwrap_or(0);
         let horizon =
             Arc::new(Horizon { scheme: scheme.clone(), timer: timer.clone(), rejoined_view });
-        let sections = Arc::new(sections);
         let outlet = Outlet::new(sections.clone(), &scheme);
+        let sender = outlet.sender(Channel::RepeatedVotes, votes.0.clone());
+        let links_made = self.links_made.clone();
         let repairs = (outlet.sender(Channel::Repairs, repairs.0), horizon.repairs(repairs.1));
         let certificates = (
             outlet.sender(Channel::Certificates, certificates.0),

@@ -3,7 +3,8 @@
 //! Simplex repeats only its votes to nullify. So beside f absent sites, one lost proposal would end an
 //! honest chair's term. A message is lost if its link is made anew, or if the peer's engine is not running yet.
 //!
-//! **Rule:** only a vote that the engine has reported goes again, so it is on disk and with the witness.
+//! **Rule:** a repetition passes the [outlet](crate::votes::Outlet) like any vote. What is open here may
+//! have left the journal already.
 
 use super::{Blocks, Leaders, timer::ViewTimer};
 use crate::{net::directory::public_key, votes::Scheme};
@@ -120,7 +121,7 @@ impl OpenVotes {
     ) {
         let keys = Vec::from_iter(peers.iter().map(|peer| public_key(&peer.identity)));
         for key in self.with(|votes| Vec::from_iter(votes.keys().copied())) {
-            // A finalization that has come meanwhile may have had it dropped from the journal.
+            // A finalization may have come meanwhile.
             let Some(vote) = self.with(|votes| votes.get(&key).cloned()) else { continue };
             if let Vote::Notarize(vote) = &vote
                 && let Some(held) = self.blocks.get(&vote.proposal.payload.0)

@@ -205,6 +205,10 @@ struct Flushes {
     whole: Contents,
     /// Simplex has removed the earlier ones. Each stays until its votes have left.
     pruned_below: u64,
+    /// Each section as it is on disk. One that a flush may drop leaves before that begins.
+    on_disk: Contents,
+    /// The engine has been ended, so the files may go at any moment.
+    is_closed: bool,
     /// The views of those that wait for a flush.
     deferred: BTreeSet<u64>,
     begun: u64,
@@ -271,6 +275,16 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         self.keeper.witness(alarm.guard(self.flush()).await).await;
     }
 
+    /// Whether `signature` lies in the flushed section of `view`. The end of one of Simplex's pages may
+    /// cut through one half of it, and either half is unique to it.
+    fn holds(&self, view: u64, signature: &[u8; 64]) -> bool {
+        self.flushes.with(|it| {
+            let section = it.on_disk.get(&view).filter(|_| !it.is_closed);
+            let has = |half| section.is_some_and(|it| memchr::memmem::find(it, half).is_some());
+            signature.chunks(32).any(has)
+        })
+    }
+
     /// When this returns, all that was deferred at the call is on disk, at that place or before.
     async fn flush(&self) -> anyhow::Result<JournalPlace> {
         let needed = self.flushes.with(|it| it.begun + u64::from(!it.deferred.is_empty()));
@@ -282,7 +296,9 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         let (is_spent, began) = (files.is_spent(), files.now());
         let oldest_unsent = self.unsent.votes(|_| true).first().map_or(u64::MAX, |vote| vote.0);
         let (record, last_view, number) = self.flushes.update(|it| {
-            it.whole = it.whole.split_off(&it.pruned_below.min(oldest_unsent));
+            let oldest_kept = it.pruned_below.min(oldest_unsent);
+            it.whole = it.whole.split_off(&oldest_kept);
+            it.on_disk = it.on_disk.split_off(&oldest_kept);
             it.begun += 1;
             let deferred = std::mem::take(&mut it.deferred);
             let wanted = it.whole.iter().filter(|(view, _)| is_spent || deferred.contains(view));
@@ -290,16 +306,19 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             let mut views = it.whole.keys().copied();
             let oldest_view = views.next().unwrap_or(0);
             let last_view = views.next_back().unwrap_or(oldest_view);
-            (encode(&Record { oldest_view, sections }), last_view, it.begun)
+            (Record { oldest_view, sections }, last_view, it.begun)
         });
         self.keeper.note_flush_begins();
         match is_spent {
-            true => files.begin(&record).await?,
-            false => files.append(&record).await?,
+            true => files.begin(&encode(&record)).await?,
+            false => files.append(&encode(&record)).await?,
         }
         let (file, records) = files.end();
         let end = JournalPlace { file, records, ..self.opened_at };
-        self.flushes.with(|it| (it.ended, it.end) = (number, end));
+        self.flushes.with(|it| {
+            (it.ended, it.end) = (number, end);
+            it.on_disk.extend(record.sections);
+        });
         self.keeper.note_flush(last_view, files.now().duration_since(began).unwrap_or_default());
         Ok(end)
     }

@@ -40,6 +40,26 @@ impl<S: Storage + Clock + Spawner> Sections<S> {
         self.journal.save(&self.alarm).await;
     }
 
+    /// Returns only if the journal [holds](Self::holds) this vote, and raises the alarm otherwise.
+    pub async fn insist_on(&self, view: u64, signature: &[u8; 64]) {
+        let check = async {
+            let is_saved = self.holds(view, signature);
+            anyhow::ensure!(is_saved, "a vote in view {view} was cast, and is not in the journal");
+            Ok(())
+        };
+        self.alarm.guard(check).await
+    }
+
+    /// See [`VoteJournal::holds`].
+    pub fn holds(&self, view: u64, signature: &[u8; 64]) -> bool {
+        self.journal.holds(view, signature)
+    }
+
+    /// From now on it vouches for no vote, so its files may be removed.
+    pub fn close(&self) {
+        self.journal.flushes.with(|it| it.is_closed = true);
+    }
+
     /// Returns when all that Simplex has written is on disk.
     pub async fn flush(&self) {
         self.alarm.guard(self.journal.flush()).await;

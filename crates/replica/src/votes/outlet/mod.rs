@@ -7,6 +7,10 @@
 //! So a certificate of its view and kind waits with it, as do a report of either and any answer to a
 //! request for repairs. A crash before then is like one before the vote was signed.
 //!
+//! **Rule:** the outlet takes that from nobody's word. Each time that it sends a vote, it finds the signature in
+//! a flushed section of the journal. A new vote that is missing there stops the replica. A repeated one is dropped,
+//! since Simplex prunes a view only when a later one is final.
+//!
 //! The engine may certify a block whose notarization still waits. Its vote to finalize then lies behind
 //! that in the journal, so a site that all others wait for can save both votes with one flush.
 //!
@@ -33,6 +37,8 @@ use commonware_runtime::{Clock, IoBuf, IoBufs, Spawner, Storage};
 use commonware_utils::Participant;
 use std::{sync::Arc, time::SystemTime};
 
+const OWN: &str = "the engine's own message is well formed";
+
 /// Holds back what one engine gives out.
 pub struct Outlet<S: Storage> {
     sections: Arc<Sections<S>>,
@@ -40,10 +46,12 @@ pub struct Outlet<S: Storage> {
     me: Option<Participant>,
 }
 
-/// One of an engine's three channels to its peers.
+/// What an engine sends to its peers.
 #[derive(Clone, Copy)]
 pub enum Channel {
     Votes,
+    /// Those that have left before, and that a peer may have missed.
+    RepeatedVotes,
     Certificates,
     Repairs,
 }
@@ -66,15 +74,16 @@ impl<S: Storage + Clock + Spawner> Outlet<S> {
     }
 
     fn send(&self, channel: Channel, message: IoBuf, send: impl FnOnce() + Send + 'static) {
-        const OWN: &str = "the engine's own message is well formed";
         match channel {
-            Channel::Votes => {
-                let vote = match Vote::<Scheme, Digest>::decode(message).expect(OWN) {
-                    Vote::Notarize(it) => (it.view().get(), Kind::Notarize),
-                    Vote::Finalize(it) => (it.view().get(), Kind::Finalize),
-                    Vote::Nullify(it) => (it.view().get(), Kind::Nullify),
+            Channel::Votes => self.send_vote(read_vote(message), send),
+            Channel::RepeatedVotes => {
+                let (vote, signature) = read_vote(message);
+                let sections = self.sections.clone();
+                let repeat = move || match sections.holds(vote.0, &signature) {
+                    true => send(),
+                    false => tracing::debug!("a vote that the journal has dropped is not repeated"),
                 };
-                self.send_vote(vote, send);
+                self.after(|unsent| unsent == vote, repeat);
             }
             Channel::Certificates => {
                 let limits = Scheme::certificate_codec_config_unbounded();
@@ -90,13 +99,18 @@ impl<S: Storage + Clock + Spawner> Outlet<S> {
         }
     }
 
-    fn send_vote(&self, vote: VoteId, send: impl FnOnce() + Send + 'static) {
+    fn send_vote(
+        &self,
+        (vote, signature): (VoteId, [u8; 64]),
+        send: impl FnOnce() + Send + 'static,
+    ) {
         let (sections, unsent) = (self.sections.clone(), self.unsent.clone());
         if !unsent.note_handover(vote) {
             return;
         }
         self.unsent.start(async move {
             sections.save().await;
+            sections.insist_on(vote.0, &signature).await;
             send();
             unsent.note_sending(vote);
         });
@@ -113,6 +127,17 @@ impl<S: Storage + Clock + Spawner> Outlet<S> {
             action();
         });
     }
+}
+
+/// Which vote it is, and its signature.
+fn read_vote(message: IoBuf) -> (VoteId, [u8; 64]) {
+    let signature = *message.as_ref().last_chunk().expect(OWN);
+    let vote = match Vote::<Scheme, Digest>::decode(message).expect(OWN) {
+        Vote::Notarize(it) => (it.view().get(), Kind::Notarize),
+        Vote::Finalize(it) => (it.view().get(), Kind::Finalize),
+        Vote::Nullify(it) => (it.view().get(), Kind::Nullify),
+    };
+    (vote, signature)
 }
 
 /// A channel behind an [`Outlet`].

@@ -53,6 +53,7 @@ impl Reporter for Recorder {
 struct Engine {
     disk: Disk,
     outside: Arc<Outside>,
+    alarm: Alarm,
     outlet: Arc<Outlet<Disk>>,
     schemes: [Scheme; 5],
 }
@@ -61,20 +62,24 @@ impl Engine {
     async fn start(disk: Disk, outside: Outside) -> Self {
         let (outside, roster) = (Arc::new(outside), Log::new(1, 0).affairs().roster.clone());
         let journal = VoteJournal::open(disk.child("votes"), 0, FILE_BYTES, outside.clone());
-        let sections =
-            Sections::new(disk.child("sections"), journal.await.unwrap(), Alarm::default());
+        let alarm = Alarm::default();
+        let sections = Sections::new(disk.child("sections"), journal.await.unwrap(), alarm.clone());
         let key = || Arc::new(PrivateKey::from_seed(1));
         let mut schemes =
             [1, 2, 3, 4, 5].map(|it| Scheme::signer(&[0; 32], &roster, it, key()).unwrap());
         let unsent = sections.unsent();
         schemes[0] = schemes[0].clone().noting(unsent.clone());
         disk.child("flushes").spawn(|_| async move { unsent.run().await });
-        Self { disk, outside, outlet: Outlet::new(sections.into(), &schemes[0]), schemes }
+        Self { disk, outside, alarm, outlet: Outlet::new(sections.into(), &schemes[0]), schemes }
     }
 
-    async fn write(&self, view: u64) {
+    async fn write(&self, view: u64, entry: bytes::Bytes) {
         let (section, size) = self.outlet.sections.open("", &view.to_be_bytes()).await.unwrap();
-        section.write_at(size, vec![1], WriteOptions::SYNC).await.unwrap();
+        section.write_at(size, entry, WriteOptions::SYNC).await.unwrap();
+    }
+
+    fn notarize(&self, view: u64) -> bytes::Bytes {
+        Vote::Notarize(Notarize::sign(&self.schemes[0], block(view)).unwrap()).encode()
     }
 
     fn send(&self, channel: Channel, message: bytes::Bytes, name: &'static str) {
@@ -117,7 +122,7 @@ fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
         let engine = Engine::start(disk, Outside::default()).await;
         let (own, mut reporter) = (&engine.schemes[0], engine.reporter());
         let votes = engine.schemes.each_ref().map(|it| Notarize::sign(it, block(2)).unwrap());
-        engine.write(2).await;
+        engine.write(2, votes[0].encode()).await;
         engine.send(Channel::Votes, Vote::Notarize(votes[0].clone()).encode(), "vote");
         reporter.report(Activity::Notarize(votes[0].clone()));
         let all = NonEmpty::try_new(votes.iter()).unwrap();
@@ -128,7 +133,7 @@ fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
         reporter.report(Activity::Notarization(notarization));
 
         let vote = Vote::Finalize(Finalize::sign(own, block(1)).unwrap());
-        engine.write(1).await;
+        engine.write(1, vote.encode()).await;
         engine.send(Channel::Votes, vote.encode(), "vote");
         let finalization = engine.finalization(1, own);
         engine.send(
@@ -138,7 +143,7 @@ fn nothing_that_rests_on_a_vote_leaves_before_the_witness_has_that_vote() {
         );
         reporter.report(Activity::Finalization(finalization));
         let vote = Nullify::sign::<Digest>(own, block(3).round).unwrap();
-        engine.write(3).await;
+        engine.write(3, vote.encode()).await;
         (0..2).for_each(|_| {
             engine.send(Channel::Votes, Vote::<_, Digest>::Nullify(vote.clone()).encode(), "vote")
         });
@@ -161,7 +166,7 @@ fn a_finalization_that_may_end_a_resharing_is_on_disk_when_it_is_reported() {
     for is_resharing in [false, true] {
         deterministic::Runner::default().start(|disk| async move {
             let engine = Engine::start(disk, Outside { is_resharing, ..Outside::default() }).await;
-            engine.write(1).await;
+            engine.write(1, engine.foreign_finalization(1).encode()).await;
             engine.reporter().report(Activity::Finalization(engine.foreign_finalization(1)));
             assert_eq!(engine.outside.seen.lock().is_empty(), is_resharing);
             assert_eq!(engine.seen().await, ["report"]);
@@ -173,13 +178,56 @@ fn a_finalization_that_may_end_a_resharing_is_on_disk_when_it_is_reported() {
 }
 
 #[test]
+fn a_vote_is_repeated_only_while_the_journal_holds_it() {
+    deterministic::Runner::default().start(|disk| async move {
+        let engine = Engine::start(disk, Outside::default()).await;
+        let votes = [1, 2, 3].map(|view| engine.notarize(view));
+        let repeat = |view: usize| engine.send(Channel::RepeatedVotes, votes[view - 1].clone(), "");
+        let cast = async |view: usize| {
+            engine.write(view as u64, votes[view - 1].clone()).await;
+            engine.send(Channel::Votes, votes[view - 1].clone(), "");
+        };
+        cast(1).await;
+        repeat(1);
+        assert_eq!(engine.seen().await.len(), 0, "the witness lacks it");
+        engine.outside.answers.set(true);
+        cast(2).await;
+        assert_eq!(engine.seen().await.len(), 3);
+
+        engine.outlet.sections.remove("", Some(&1_u64.to_be_bytes())).await.unwrap();
+        cast(3).await;
+        assert_eq!(engine.seen().await.len(), 1);
+        repeat(1);
+        assert_eq!(engine.seen().await.len(), 0, "its view is pruned");
+        repeat(2);
+        assert_eq!(engine.seen().await.len(), 1);
+        engine.outlet.sections.close();
+        repeat(2);
+        assert_eq!(engine.seen().await.len(), 0, "its journal may be gone");
+    });
+}
+
+#[test]
+fn a_vote_that_the_engine_has_not_written_never_leaves_and_raises_the_alarm() {
+    deterministic::Runner::default().start(|disk| async move {
+        let engine = Engine::start(disk, Outside::default()).await;
+        engine.outside.answers.set(true);
+        engine.write(1, engine.foreign_finalization(1).encode()).await;
+        engine.send(Channel::Votes, engine.notarize(1), "vote");
+        engine.send(Channel::Repairs, bytes::Bytes::new(), "repair");
+        assert_eq!(engine.seen().await, [""; 0]);
+        assert!(engine.alarm.raised().await.to_string().contains("not in the journal"));
+    });
+}
+
+#[test]
 fn an_engine_whose_witness_hangs_stops_after_some_hundred_votes() {
     deterministic::Runner::default().start(|disk| async move {
         let (engine, mut signed) = (Engine::start(disk, Outside::default()).await, 0);
         let vote_on = async {
             for view in 1..10_000 {
                 let vote = Notarize::sign(&engine.schemes[0], block(view)).unwrap();
-                engine.write(view).await;
+                engine.write(view, vote.encode()).await;
                 engine.send(Channel::Votes, Vote::Notarize(vote).encode(), "vote");
                 signed = view;
             }
