@@ -48,7 +48,7 @@ fn gossip(gossip: Gossip) -> bool {
         })
     };
     match gossip {
-        Gossip::Updates(updates) => updates.iter().all(is_known),
+        Gossip::Updates(updates) | Gossip::Overdue(updates) => updates.iter().all(is_known),
         Gossip::Notice(it) => notice(&it),
         _ => true,
     }

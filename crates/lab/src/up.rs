@@ -193,7 +193,7 @@ fn hostile_on_cue(site: Site, file: &Path) -> Arc<dyn Conduct> {
     let (follower, cluster_file) = (hostile.clone(), file.with_file_name("cluster.json"));
     cue::watch(file, move |text| match text.parse::<Plan>() {
         Ok(plan) => {
-            if plan.of(site).contains(&Attack::Stuff) {
+            if [Attack::Stuff, Attack::Smother].iter().any(|it| plan.of(site).contains(it)) {
                 match steal_key(&cluster_file) {
                     Ok(key) => follower.collude_with(key),
                     Err(error) => eprintln!("`stuff` has no registrar's key: {error:#}"),

@@ -223,6 +223,11 @@ impl BlockLimits {
         Self { cost_us: self.cost_us + cost_us, ..self }
     }
 
+    /// The block's date.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
     /// All that has been counted.
     pub fn cost_us(&self) -> u32 {
         self.cost_us

@@ -202,7 +202,10 @@ impl Options {
 
     /// The registrar whose key hostile leaders hold uses up its own share, so it is not measured.
     pub(super) fn colluders(&self) -> u32 {
-        self.hostile.iter().any(|role| role.attacks.contains(&Attack::Stuff)).into()
+        self.hostile
+            .iter()
+            .any(|role| !role.attacks.is_disjoint(&[Attack::Stuff, Attack::Smother].into()))
+            .into()
     }
 
     pub(super) fn zone(&self) -> Zone {

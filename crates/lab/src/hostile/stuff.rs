@@ -14,6 +14,14 @@ const NAMES_PER_UPDATE: usize = MAX_NAMES / 4;
 #[derive(Default)]
 pub struct Stuff {
     has_added: AtomicBool,
+    /// Other registrars' updates stay, so that no site has a deadline for them.
+    serves_others: bool,
+}
+
+impl Stuff {
+    pub fn serving_others() -> Self {
+        Self { serves_others: true, ..Self::default() }
+    }
 }
 
 impl Behaviour for Stuff {
@@ -27,6 +35,11 @@ impl Behaviour for Stuff {
             update::sign(message, &registrar.name, &registrar.key, validity).into()
         };
         let mut stuffed = Block { time_ms: block.time_ms, ..Block::default() };
+        let is_of_another = |update: &Bytes| {
+            let request = update::Request::parse(update.clone(), &scene.cluster().origin);
+            self.serves_others && request.is_ok_and(|it| *it.signer() != registrar.name)
+        };
+        stuffed.updates.extend(block.updates.drain(..).filter(is_of_another));
         scene.add_legally(&mut stuffed, (0..).map(update));
         block.updates = stuffed.updates;
         scene.did("stuffed a block");

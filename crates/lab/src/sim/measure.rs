@@ -127,6 +127,9 @@ pub struct Trial {
     /// This site reads none of the measured updates from their senders. May be repeated
     #[arg(long, value_name = "ID", requires = "measure")]
     pub deaf: Vec<Site>,
+    /// The hostile sites hold the key of the busiest of the --registrars, or else of one that sends all updates
+    #[arg(long, requires = "measure")]
+    pub victims_key: bool,
     /// Count no acknowledgment of a hostile site, which could as well withhold it
     #[arg(skip)]
     pub only_honest_count: bool,
@@ -214,6 +217,7 @@ impl Default for Trial {
             window_kib,
             client_at,
             deaf: Vec::new(),
+            victims_key: false,
             only_honest_count,
         }
     }
@@ -406,7 +410,10 @@ pub(super) fn script(trial: &Trial) -> Script {
         if trial.denials { delegations.max(DENYING_DELEGATIONS) } else { delegations };
     let delegations = trial.delegations.map_or(delegations, |it| it as usize);
     let is_uneven = trial.registrars.is_some();
+    let has_one_registrar = trial.victims_key && !is_uneven;
+    let bulk_registrars = if has_one_registrar { 0 } else { bulk_registrars };
     let quiet = Script {
+        has_intruder: !has_one_registrar,
         is_uneven,
         neighbour: trial.neighbour,
         asks_for_receipts: trial.receipts,
@@ -483,6 +490,11 @@ pub(super) async fn time_load(world: &World, trial: &Trial, plan: &Plan) -> Resu
     }
     tracing::info!("the load begins");
     plan.0.iter().for_each(|role| take_over(world, role.site, role.attacks.clone()));
+    for site in plan.gang().into_iter().filter(|_| trial.victims_key) {
+        let victim = trial.registrars.map_or(workload::OWNER, |_| workload::INTRUDER + 1);
+        let steal = || workload::stolen_key(victim);
+        world.warden(site).processes().for_each(|it| it.tap.hostile.collude_with(steal()));
+    }
     let honest = world.sites().filter(|site| !plan.gang().contains(site));
     world.meter.borrow_mut().sound = honest.clone().collect();
     let sound = honest.filter(|site| trial.struck_sites().all(|struck| struck != *site));

@@ -59,6 +59,8 @@ pub struct Script {
     /// Registrars ask for signed acknowledgments, as Septet's client does. Replicas take such an
     /// update for one that all sites have, and are in no hurry to pass it on.
     pub asks_for_receipts: bool,
+    /// One more registrar tries to change the first writer's names.
+    pub has_intruder: bool,
     /// The shortest keeps signatures being renewed.
     pub lifetime_s: u32,
     pub policy: Policy,
@@ -98,6 +100,7 @@ impl Script {
             is_uneven: false,
             neighbour: NonZeroU32::new(10).filter(|_| has_neighbour && bug.is_none()),
             asks_for_receipts: asks_for_receipts && bug.is_none(),
+            has_intruder: true,
             delegations: if is_large { 2_000 } else { 8 },
             lifetime_s: if !is_large && dice.random_ratio(1, 4) { 300 } else { 86_400 },
             policy: {
@@ -140,6 +143,7 @@ impl Script {
             is_uneven: false,
             neighbour: None,
             asks_for_receipts: false,
+            has_intruder: true,
             delegations: 8,
             lifetime_s: 86_400,
             policy: Policy::default(),

@@ -551,6 +551,25 @@ fn leaders_that_stuff_their_blocks_leave_the_next_one_room_for_all_that_waited()
     assert!(stuffed <= empty + 25, "{stuffed} ms, and {empty} behind empty blocks");
 }
 
+/// The twin of the test on real processes in which they stuff their blocks: one registrar sends all updates.
+#[test]
+fn leaders_with_the_only_registrars_key_do_not_starve_it() {
+    for one_way_ms in [1, 25] {
+        let trial = Trial { victims_key: true, ..Trial::default() };
+        let figures = measure(apart(one_way_ms), "7=stuff 5=stuff", trial);
+        assert!(figures.saved_max_ms <= 2_000, "updates are late: {figures:?}");
+    }
+}
+
+#[test]
+fn leaders_with_one_of_two_registrars_keys_do_not_starve_it_while_they_serve_the_other() {
+    for one_way_ms in [1, 25] {
+        let trial = Trial { victims_key: true, registrars: Some(2), ..Trial::default() };
+        let figures = measure(apart(one_way_ms), "7=smother 5=smother", trial);
+        assert!(figures.saved_max_ms <= 2_000, "updates are late: {figures:?}");
+    }
+}
+
 /// No replica gossips these updates, and each holds a chair only to what it has passed on to it.
 #[test]
 fn censors_of_updates_that_were_sent_to_all_sites_lose_their_turns() {

@@ -95,6 +95,10 @@ pub enum Gossip {
     Mandate(Box<Mandate>),
     /// The sender finds fault with the leader of the term that begins in this epoch and view.
     Complaint(Round),
+    /// For the chair: updates that have waited too long, and must go before all others.
+    Overdue(Vec<Bytes>),
+    /// The chair begins its blocks after this epoch and view with these overdue updates, named by their digests.
+    Confirmed(Round, Vec<Hash>),
 }
 
 /// The date that a site would propose, and those that it would vote for.

@@ -67,6 +67,8 @@ fn link_messages_are_pinned() {
 fn gossip_is_pinned() {
     pin(Gossip::Updates(vec![DATA]), "0 1:4 2:4 9 9");
     pin(Gossip::Hello([5; 16]), "2 5*16");
+    pin(Gossip::Overdue(vec![DATA]), "8 1:4 2:4 9 9");
+    pin(Gossip::Confirmed((1, 2), vec![[3; 32]]), "9 1:8 2:8 1:4 3*32");
     let report = DateReport { date_ms: 7, accepts: [2, 4].into(), holds_order: true };
     pin(Gossip::Date(report), "3 7:8 2:4 2 4 1");
 }

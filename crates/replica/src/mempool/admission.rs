@@ -151,6 +151,10 @@ impl Mempool {
 
     /// Takes the updates that a peer has passed on. No honest peer passes on a forgery.
     pub(super) fn admit_gossip(&self, updates: &[Bytes]) {
+        self.admit_from_peer(updates, Source::Peer);
+    }
+
+    pub(super) fn admit_from_peer(&self, updates: &[Bytes], source: Source) {
         let mut new =
             Vec::from_iter(acknowledgment::digests(updates.iter()).into_iter().zip(updates));
         self.pool.with(|pool| new.retain(|(fingerprint, _)| !pool.index.contains_key(fingerprint)));
@@ -163,7 +167,7 @@ impl Mempool {
                 (*name, Unchecked { bytes: Bytes::clone(bytes), waiter: None })
             };
             let (fingerprints, updates) = batch.iter().map(unchecked).unzip();
-            let answers = self.admit_named(updates, fingerprints);
+            let answers = self.admit_named(updates, fingerprints, source);
             genuine += answers.iter().filter(|it| it.is_none()).count();
             if answers.into_iter().flatten().any(is_for_stranger) {
                 return;
@@ -175,16 +179,18 @@ impl Mempool {
     /// the others are told theirs.
     pub(super) fn admit(&self, updates: Vec<Unchecked>) -> Vec<Option<Answer>> {
         let fingerprints = acknowledgment::digests(updates.iter().map(|update| &update.bytes));
-        self.admit_named(updates, fingerprints)
+        self.admit_named(updates, fingerprints, Source::Peer)
     }
 
+    /// The `source` is that of those for which no client waits.
     fn admit_named(
         &self,
         mut updates: Vec<Unchecked>,
         fingerprints: Vec<Fingerprint>,
+        source: Source,
     ) -> Vec<Option<Answer>> {
         let (exposed, known) = self.find_all(&fingerprints);
-        let checked = self.check_all(&mut updates, known, exposed.as_deref());
+        let checked = self.check_all(&mut updates, known, exposed.as_deref(), source);
         let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
             let is_current =
@@ -194,7 +200,9 @@ impl Mempool {
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
                 let enter = |(update, owner)| {
                     waiter.iter_mut().for_each(|it| it.owner = Some(Owner(owner)));
-                    add(pool, Pending::new(update, fingerprint, owner), &mut waiter, now)
+                    let new = Pending::new(update, fingerprint, owner);
+                    let came_overdue = source == Source::Overdue;
+                    add(pool, Pending { came_overdue, ..new }, &mut waiter, now)
                 };
                 let answer = checked.and_then(enter).err()?;
                 turned_away.extend(waiter.map(|waiter| (waiter, fingerprint, answer)));
@@ -212,6 +220,7 @@ impl Mempool {
         updates: &mut [Unchecked],
         known: Vec<Option<Verified>>,
         exposed: Option<&State>,
+        source: Source,
     ) -> Vec<Checked> {
         let Some(exposed) = exposed.filter(|_| self.disk_fault.get().is_none()) else {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
@@ -228,7 +237,7 @@ impl Mempool {
                 request.expect("each new one has one").map_err(|refusal| Ok(Err(refusal)))?;
             let obstacle =
                 (is_out_of_memory && !request.only_deletes()).then_some(Unknown::OutOfMemory);
-            self.screen((request, known), &mut update.waiter, exposed, obstacle)
+            self.screen((request, known), &mut update.waiter, exposed, obstacle, source)
         };
         let screened: Vec<_> = updates.iter_mut().zip(known).map(screen).collect();
         let new = screened.iter().flatten().filter(|it| it.known.is_none());
@@ -261,6 +270,7 @@ impl Mempool {
         waiter: &mut Option<Waiter>,
         exposed: &State,
         obstacle: Option<Unknown>,
+        source: Source,
     ) -> Result<Screened, Answer> {
         if let Some(waiter) = waiter {
             waiter.stock = request.may_be_made_twice().then(|| request.clone());
@@ -277,7 +287,7 @@ impl Mempool {
             let earlier = judge_under_earlier_key(exposed, &account, &request);
             return Err(earlier.unwrap_or_else(|| judge_before_key(exposed, &account, &request)));
         }
-        let source = if waiter.is_some() { Source::Client } else { Source::Peer };
+        let source = if waiter.is_some() { Source::Client } else { source };
         let obstacle = obstacle.or(exposed.bars_update(&request).then_some(Unknown::OldLevel));
         let obstacle = obstacle.or(exposed.barred(&account).map(Unknown::Barred)).or_else(|| {
             let has_room = || self.pool.with(|pool| pool.queue.admits(account.owner.0, source));

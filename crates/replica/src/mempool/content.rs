@@ -19,7 +19,6 @@ use septet_protocol::encode;
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
-    time::Duration,
 };
 
 /// Of a block's bytes, those for notices.
@@ -75,6 +74,7 @@ impl Mempool {
         let limits = self.limits_at(time_ms).beside(block.batch_cost_us());
         let room_us = capacity.unsealed_us.saturating_sub(own_us);
         block.updates = self.pool.with(|pool| {
+            pool.oversight.note_filled((block.epoch, block.view));
             let own = pool.own_capacity(capacity, block.batch_cost_us());
             pool.choose(proposed, signers, limits.within(own), room_us)
         });
@@ -161,7 +161,8 @@ impl Mempool {
 }
 
 impl Pool {
-    /// The updates for a block, whose leader has `room_us` left for unsealed work.
+    /// The updates for a block, whose leader has `room_us` left for unsealed work. The
+    /// [overdue](super::overdue) ones go first, and no other passes them.
     pub(super) fn choose(
         &mut self,
         proposed: &HashSet<Fingerprint>,
@@ -170,8 +171,23 @@ impl Pool {
         room_us: u32,
     ) -> Vec<Bytes> {
         let mut in_flight = self.in_flight(proposed, signers);
-        let (mut chosen, mut walk) = (Vec::new(), self.queue.walk(signers.now));
-        let mut used_us = 0;
+        let (mut chosen, mut overdue, mut used_us) = (Vec::new(), HashSet::new(), 0);
+        for pending in self.overdue(proposed, limits.time_ms()) {
+            let request = pending.update.request();
+            let has_room = (used_us < RESERVED_US || in_flight.has_room(pending.owner))
+                && used_us + request.cost_us() <= room_us;
+            match has_room.then(|| limits.add(request)) {
+                Some(Ok(())) => {}
+                // It must not keep out the deletions that would make room.
+                Some(Err(Flaw::OutOfMemory)) => continue,
+                _ => return chosen,
+            }
+            used_us += request.cost_us();
+            in_flight.add(pending.owner, request.cost_us());
+            chosen.push(request.bytes().clone());
+            overdue.insert(pending.fingerprint);
+        }
+        let mut walk = self.queue.walk(signers.now);
         while let Some(due) = walk.next() {
             let (pending, is_modest) = (&self.pending[&due.arrival], due.queue_us < QUANTUM_US);
             let is_reserved = match is_modest {
@@ -185,7 +201,7 @@ impl Pool {
                 walk.skip_registrar();
                 continue;
             }
-            if proposed.contains(&pending.fingerprint) {
+            if proposed.contains(&pending.fingerprint) || overdue.contains(&pending.fingerprint) {
                 continue;
             }
             let request = pending.update.request();
@@ -225,13 +241,8 @@ impl Pool {
     }
 
     pub(super) fn are_behind(&self, signers: Signers) -> bool {
-        self.behind_since(signers).is_some()
-    }
-
-    /// If the signers are behind: when the oldest block that they have not sealed became final.
-    pub(super) fn behind_since(&self, signers: Signers) -> Option<Duration> {
-        let oldest = being_signed(&self.decided, signers).next()?;
-        Some(oldest.final_at).filter(|at| *at + signers.usual_time < signers.now)
+        let oldest = being_signed(&self.decided, signers).next();
+        oldest.is_some_and(|it| it.final_at + signers.usual_time < signers.now)
     }
 
     /// Rule: only genuine work counts, which is what has an outcome or waits here for one. So no

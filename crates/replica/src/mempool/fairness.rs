@@ -31,7 +31,7 @@ const RATE_US_PER_MS: u32 = 2_000;
 const ALONE_FACTOR: u32 = 3;
 const ALONE_AFTER: Duration = Duration::from_secs(10);
 /// What an update costs beyond this counts [`LARGE_FACTOR`] times.
-const LARGE_US: u32 = 2_000;
+pub const LARGE_US: u32 = 2_000;
 const LARGE_FACTOR: u32 = 4;
 /// That of an update of one delegation.
 const ORDINARY_COST_US: u64 = 170;
@@ -46,8 +46,13 @@ const CROWDED_US: u64 = 4_000 * RATE_US_PER_MS as u64;
 /// What an update takes of its registrar's rate. Most of a small update's cost is for signatures,
 /// which several cores share. Most of a large one's is for execution, which has one thread, and all
 /// later updates wait for it. So that thread must have time to spare between two large ones.
-fn weight_us(cost_us: u32) -> u32 {
+pub fn weight_us(cost_us: u32) -> u32 {
     cost_us + (LARGE_FACTOR - 1) * cost_us.saturating_sub(LARGE_US)
+}
+
+/// How long a registrar that is not alone takes to earn an update of this cost.
+pub fn time_at_rate(cost_us: u32) -> Duration {
+    Duration::from_millis(weight_us(cost_us).into()) / RATE_US_PER_MS
 }
 
 /// Who hands an update in.
@@ -57,6 +62,8 @@ pub enum Source {
     /// A peer has admitted it, so the limits are higher by half. Otherwise each replica would come
     /// to hold updates of its own, which the leader would never get.
     Peer,
+    /// A peer has found it [overdue](super::overdue), which has limits of its own.
+    Overdue,
 }
 
 /// The updates that have no outcome yet, by registrar. Each is known by its number of arrival.
@@ -155,6 +162,9 @@ impl Cursor<'_> {
 impl FairQueue {
     /// Whether `owner` is within its share of the memory for waiting updates.
     pub fn admits(&self, owner: u32, source: Source) -> bool {
+        if source == Source::Overdue {
+            return true;
+        }
         let limit = |limit_us| if source == Source::Peer { limit_us * 3 / 2 } else { limit_us };
         let own_us = self.queues.get(&owner).map_or(0, |queue| queue.cost_us);
         let crowded_us = limit(self.overload_us.unwrap_or(CROWDED_US));

@@ -13,6 +13,7 @@ mod gossip;
 mod gossiped;
 mod held;
 mod load;
+mod overdue;
 mod oversight;
 mod owed;
 mod pool;
@@ -309,10 +310,12 @@ impl Mempool {
             (held, held.finalized_at.get().copied().unwrap_or_default());
         self.note_stock_updates(held, executed.map_or(&[], |it| &it.decided));
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
+        let work = executed.map(|it| [&it.decided[..], &it.deferred, &it.crowded_out].concat());
         let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
             pool.note_work(executed.map_or(&[], |it| &it.decided), self.node.meter.now());
-            pool.note_executed(held, executed.map_or(0, |it| it.decided.len()));
+            let decided = executed.map_or(0, |it| it.decided.len());
+            pool.note_executed(held, (work.as_deref(), decided), self.node.meter.now());
             pool.decided
                 .entry(block.height)
                 .and_modify(|it| it.came_at = held.kept_at.get().copied());
@@ -331,7 +334,10 @@ impl Mempool {
 
     /// This replica has entered a term. It holds the leader to what waits here, if that is another site's `chair`.
     pub fn begin_term(&self, chair: Option<Chair>) {
-        self.pool.update(|pool| pool.oversight.begin_term(chair));
+        self.pool.update(|pool| {
+            pool.oversight.begin_term(chair);
+            pool.watch.forget_runs();
+        });
     }
 
     /// It has proposed or accepted a block, whose updates need no gossip before `until_ms`.
@@ -360,9 +366,9 @@ impl Mempool {
     pub fn grievances(&self, term: Round) -> (Option<Duration>, usize, Workload) {
         let now = self.node.meter.now();
         self.pool.with(|pool| {
-            let Pool { oversight, errands, .. } = &*pool;
-            let since =
-                oversight.owed_since.filter(|_| oversight.chair.is_some_and(|it| it.term == term));
+            let Pool { oversight, errands, watch, .. } = &*pool;
+            let since = oversight.owed_since.into_iter().chain(watch.owed_since()).min();
+            let since = since.filter(|_| oversight.chair.is_some_and(|it| it.term == term));
             (
                 since.map(|since| now.saturating_sub(since)),
                 errands.complaints_of(term, now),
@@ -399,6 +405,13 @@ impl Mempool {
             }
             Gossip::Uptime(notice) => self.dates.uptimes.hear(peer.site, *notice),
             Gossip::Notice(notice) => drop(self.post(*notice)),
+            Gossip::Overdue(updates) => {
+                self.admit_overdue(peer, &updates[..updates.len().min(MAX_GOSSIP_UPDATES)]);
+            }
+            Gossip::Confirmed(filled, updates) => {
+                let updates = &updates[..updates.len().min(MAX_GOSSIP_UPDATES)];
+                self.pool.with(|pool| pool.note_confirmed(peer.site, filled, updates));
+            }
             Gossip::Updates(updates) => {
                 self.admit_gossip(&updates[..updates.len().min(MAX_GOSSIP_UPDATES)]);
             }
@@ -453,6 +466,7 @@ impl Mempool {
                 outbox.broadcast(&Gossip::Updates(due));
             }
             self.oversee(outbox, signers);
+            self.tend_overdue(outbox, signers);
             self.run_errands(outbox, signers.now);
         }
     }

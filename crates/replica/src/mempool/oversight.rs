@@ -14,8 +14,7 @@
 //! **Rule:** an honest chair shares out the room that each seal frees. So the excuse ends once all the work in flight was
 //! proposed while the registrar waited, and another has far more of it.
 //!
-//! **Rule:** in a crowd, a registrar is not starved while the signers are behind with blocks from before its wait.
-//! No chair could have made room for it. Later blocks excuse nothing, so a hostile chair gains one seal's time at most.
+//! **Rule:** no excuse lasts. An update that keeps waiting becomes [overdue](super::overdue), whatever the chair does.
 //!
 //! **Rule:** a chair cannot cap the rate of updates by not reading its clients. Whatever it has left out for a
 //! turnaround, while it had room and its blocks were finalized, is passed on from a budget above any load.
@@ -31,6 +30,7 @@ use super::{
     window::Signers,
 };
 use bytes::Bytes;
+use septet_ledger::Decided;
 use septet_protocol::timing::BURST;
 use std::{
     cmp::Reverse,
@@ -60,13 +60,18 @@ const MAX_EXCESS: u32 = 32;
 /// different updates of it, and disagree on when each is due. So its deadline is later by the excess, up to a limit.
 const USUAL_BACKLOG: Duration = Duration::from_millis(500);
 const MAX_GRACE: Duration = Duration::from_secs(1);
-/// Also a chair without room gives each registrar its share. A backlog that gets its share may be older.
-const STARVING_AFTER: Duration = Duration::from_secs(5);
 
 impl Oversight {
     /// The chair's proposal of it, if this replica has accepted one.
     fn inclusion(&self, pending: &Pending) -> Option<Inclusion> {
         pending.inclusion.filter(|it| self.chair.is_some_and(|chair| it.round >= chair.term))
+    }
+
+    /// Whether it is in an unexecuted block of the chair, or of this replica if there is no other chair.
+    pub(super) fn is_in_flight(&self, pending: &Pending) -> bool {
+        let [first, last] = self.chair.map_or(self.filled, |it| [it.term, (u64::MAX, u64::MAX)]);
+        let is_open = |it: Inclusion| it.height > self.executed_height;
+        pending.inclusion.is_some_and(|it| is_open(it) && (first..=last).contains(&it.round))
     }
 
     /// A block of a failed term passes for final only until the one in its place is executed.
@@ -89,7 +94,6 @@ impl Oversight {
     pub(super) fn note_outcome(&mut self, arrival: u64, pending: &Pending, paid_at: Duration) {
         let Some(Inclusion { accepted_at: now, .. }) = self.inclusion(pending) else { return };
         let Some(account) = self.accounts.get_mut(&pending.owner) else { return };
-        account.proposed_at = account.proposed_at.max(now);
         let owed_since = pending.passed_at.max(paid_at).max(account.excused_until);
         if arrival > account.passed_up_to || now <= owed_since + self.turnaround {
             return account.excess = account.excess.saturating_sub(1);
@@ -116,21 +120,32 @@ impl Pool {
                 pending.inclusion = inclusion;
             }
         }
+        self.watch.accepted = self.watch.accepted.max(held.round());
         // Those of a failed term make way.
         let accepted = &mut self.oversight.accepted;
         accepted.retain(|_, it| it.block.height < height || it.round() > held.round());
         accepted.insert(height, held.clone());
     }
 
-    /// Call it after [`Self::executed`]. A chair has done its part for an update that was put off.
-    pub(super) fn note_executed(&mut self, held: &Held, decided: usize) {
+    /// Call it after [`Self::executed`], with the block's genuine updates if it made a version. The first
+    /// so many of them are `decided`. A chair has done its part for an update that was put off.
+    pub(super) fn note_executed(
+        &mut self,
+        held: &Held,
+        (work, decided): (Option<&[Decided]>, usize),
+        now: Duration,
+    ) {
         let Oversight { accepted, executed_height, .. } = &mut self.oversight;
+        let follows_last = *executed_height + 1 == held.block.height;
         (*accepted, *executed_height) =
             (accepted.split_off(&(held.block.height + 1)), held.block.height);
         let undecided = held.fingerprints.iter().filter(|_| decided < held.fingerprints.len());
         for known in undecided.filter_map(|update| self.index.get(update)) {
             self.pending.get_mut(&known.arrival).into_iter().for_each(|it| it.is_excused = true);
         }
+        let put_off = work.iter().flat_map(|it| &it[decided..]).flat_map(|it| self.by_id.of(it.id));
+        Vec::from_iter(put_off).into_iter().for_each(|arrival| self.put_off(arrival, now));
+        self.judge_order(held, work, follows_last);
     }
 
     /// Finds out what the chair owes, and gives the updates to pass on to it now. Its
@@ -147,7 +162,7 @@ impl Pool {
         if self.oversight.room_checked_at + ROOM_PERIOD <= now {
             self.excuse_lack_of_room(signers, room_us);
         }
-        let mut passed = self.review(signers);
+        let mut passed = self.review(now);
         self.pass_on_new(&mut passed, now);
         passed
     }
@@ -175,12 +190,6 @@ impl Pool {
                 && (is_outweighed || in_flight.of(*owner) == 0)
                 && self.is_proposal_overdue(*owner, account, signers.now);
             account.unserved_above = is_unserved.then(|| account.unserved_above.unwrap_or(height));
-            if lacks_room
-                && !in_flight.is_outweighed(*owner, 4 * QUANTUM_US)
-                && in_flight.of(*owner) > 0
-            {
-                account.served_at = account.proposed_at;
-            }
             if is_outweighed && account.unserved_above.is_some_and(|it| it <= signers.sealed_height)
             {
                 account.excused_until = Duration::ZERO;
@@ -202,9 +211,7 @@ impl Pool {
 
     /// Looks at each registrar's oldest update that is not final. Gives those whose proposal is overdue,
     /// since a link that is made anew loses messages.
-    fn review(&mut self, signers: Signers) -> Vec<Bytes> {
-        let now = signers.now;
-        let stuck_since = self.behind_since(signers).filter(|_| self.is_crowded());
+    fn review(&mut self, now: Duration) -> Vec<Bytes> {
         let mut accounts = std::mem::take(&mut self.oversight.accounts);
         let (mut again, mut again_bytes, mut owed_since) = (Vec::new(), 0, None);
         for (owner, account) in &mut accounts {
@@ -226,14 +233,6 @@ impl Pool {
                 account.again_at = now;
                 again_bytes += oldest.update.request().bytes().len();
                 again.push(oldest.update.request().bytes().clone());
-            }
-            let Some(progressing_since) = self.oversight.progressing_since(now) else { continue };
-            let unserved_since = due_at.max(progressing_since).max(account.served_at);
-            if stuck_since.is_some_and(|it| it <= unserved_since + signers.usual_time) {
-                account.stuck_at = now;
-            }
-            if unserved_since.max(account.stuck_at) + STARVING_AFTER <= now {
-                self.oversight.found_fault_at = Some(now);
             }
         }
         (self.oversight.accounts, self.oversight.owed_since) = (accounts, owed_since);

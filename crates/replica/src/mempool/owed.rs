@@ -21,6 +21,8 @@ pub struct Chair {
 pub struct Oversight {
     /// None if that is this replica.
     pub chair: Option<Chair>,
+    /// The first and the last of the latest views in a row for which this replica has filled a block.
+    pub filled: [Round; 2],
     pub finalized_height: u64,
     pub executed_height: u64,
     /// Since when blocks have been finalized without a break, and when that ends unless another is.
@@ -58,12 +60,6 @@ pub struct Account {
     pub excused_until: Duration,
     /// While its proposals are overdue and it has little or nothing in flight: the highest block when that began.
     pub unserved_above: Option<u64>,
-    /// When the chair proposed the last of its updates that has waited here and has an outcome.
-    pub proposed_at: Duration,
-    /// The same, when it last had its share of a room that was full. A chair with its key could fill that share.
-    pub served_at: Duration,
-    /// When it last waited for the signers to get through the blocks that were ahead of it.
-    pub stuck_at: Duration,
     /// How many more of its updates were proposed late than on time, and since when that is above zero.
     pub excess: u32,
     pub late_since: Duration,
@@ -89,6 +85,14 @@ impl Oversight {
         }
         self.accounts.values_mut().for_each(|it| (it.excess, it.unserved_above) = (0, None));
         (self.owed_since, self.found_fault_at, self.progress) = Default::default();
+    }
+
+    /// This replica fills its block for `round`.
+    pub fn note_filled(&mut self, round: Round) {
+        let [first, last] = self.filled;
+        if round > last {
+            self.filled = [if round == (last.0, last.1 + 1) { first } else { round }, round];
+        }
     }
 
     /// The blocks up to `height` are final. It is a break if the next is not within `patience`.

@@ -7,6 +7,7 @@ use super::{
     fairness::FairQueue,
     gossiped::Gossiped,
     load::Load,
+    overdue::{Lane, Watch},
     owed::{Errands, Inclusion, Oversight},
     response::{Answer, Unknown, has_lost_key, judge_verified},
     window::Window,
@@ -57,6 +58,8 @@ pub struct Pool {
     pub gossiped: Gossiped,
     pub oversight: Oversight,
     pub errands: Errands,
+    pub lane: Lane,
+    pub watch: Watch,
     /// When the first sender of each update gives up, with the update's number of arrival.
     pub(super) deadlines: BTreeSet<(u64, u64)>,
     /// By site, topic, and whether the sender is the site's pending machine.
@@ -91,8 +94,12 @@ pub struct Pending {
     /// When it was last passed on to a chair, or was due if that is later. On the uptime.
     pub passed_at: Duration,
     pub inclusion: Option<Inclusion>,
-    /// No chair is held to it.
+    /// A final block has left it undecided, so no chair has a deadline for it until it is overdue.
     pub is_excused: bool,
+    /// From this time on it can become [overdue](super::overdue).
+    pub waits_from: Duration,
+    /// A peer has reported it as that.
+    pub came_overdue: bool,
     /// When a client first handed it in here.
     pub asked_at: Option<Duration>,
 }
@@ -143,6 +150,8 @@ impl Pending {
             passed_at: Duration::ZERO,
             inclusion: None,
             is_excused: false,
+            waits_from: Duration::ZERO,
+            came_overdue: false,
             asked_at: None,
         }
     }
@@ -204,7 +213,7 @@ impl Pool {
     }
 
     fn insert(&mut self, new: Pending, now: Duration) -> Result<u64, Answer> {
-        let times = if self.queue.is_modest(new.owner) { 2 } else { 1 };
+        let times = if new.came_overdue || self.queue.is_modest(new.owner) { 2 } else { 1 };
         if self.pending.len() >= times * MAX_PENDING
             || self.pending_bytes >= times * MAX_PENDING_BYTES
         {
@@ -219,7 +228,7 @@ impl Pool {
         let indexed = Indexed { arrival, update, owner, cost_us, is_decided: false, is_stock };
         self.index.insert(new.fingerprint, indexed);
         self.by_id.insert(request.id(), arrival);
-        self.pending.push(new);
+        self.pending.push(Pending { waits_from: now, ..new });
         Ok(arrival)
     }
 
@@ -279,6 +288,7 @@ impl Pool {
         errands + self.pending.len() > 0
             || self.batches.0 != self.batches.1
             || self.oversight.owed_since.is_some()
+            || !self.watch.is_idle()
             || self.oversight.found_fault_at.is_some()
     }
 

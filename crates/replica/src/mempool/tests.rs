@@ -1,4 +1,5 @@
 mod backlog;
+mod overdue;
 mod oversight;
 mod raise;
 mod repeats;

@@ -251,7 +251,7 @@ fn classify(letter: &Letter) -> (Kind, Option<u64>) {
         return (Kind::Block, Some(block.view));
     }
     let kind = match (letter.lane, letter.read(Lane::Gossip)) {
-        (_, Some(Gossip::Updates(_))) => Kind::Updates,
+        (_, Some(Gossip::Updates(_) | Gossip::Overdue(_))) => Kind::Updates,
         (_, Some(Gossip::Notice(_) | Gossip::Uptime(_))) => Kind::Notice,
         (Lane::Gossip, _) => Kind::Hello,
         (Lane::Blocks, _) => Kind::Want,

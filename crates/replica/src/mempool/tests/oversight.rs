@@ -39,7 +39,7 @@ fn execute(pool: &mut Pool, held: &Held, owner: u32, ms: u64) {
     };
     let decided = Vec::from_iter(held.block.updates.iter().map(request).map(decide));
     pool.executed(held.block.height, &decided, at(ms));
-    pool.note_executed(held, decided.len());
+    pool.note_executed(held, (Some(&decided), decided.len()), at(ms));
 }
 
 #[test]
@@ -230,62 +230,6 @@ fn a_chair_is_at_work_for_half_a_second_after_it_has_had_much_decided_for_severa
     };
     let cases = [([1, 2], 400, 499), ([1, 2], 400, 500), ([1, 2], 500, 0), ([1, 1], 400, 0)];
     assert_eq!(cases.map(is_moving), [true, false, false, false]);
-}
-
-#[test]
-fn a_chair_that_fills_a_registrars_share_with_other_updates_of_it_starves_the_one_that_waits() {
-    let (log, mut pool) = (Log::serving(1, 1), under_a_chair(Pool::default()));
-    wait(&mut pool, 1, ordinary(&log, 1, 99));
-    let heavy = Vec::from_iter((0..14).map(|id| padded(&log, (1, id), 60, 16_000)));
-    let held = accept(&mut pool, 1, &heavy, 0);
-    execute(&mut pool, &held, 1, 0);
-    let finds_fault = |second: &u64| {
-        let now = at(1_000 * second);
-        pool.oversight.note_finalized(0, Duration::from_secs(2), now);
-        pool.oversee(Signers { sealed_height: 0, usual_time: USUAL_TIME, now }, 600_000);
-        pool.oversight.found_fault_at.is_some()
-    };
-    assert!(matches!((0..30).find(finds_fault), Some(5 | 6)));
-}
-
-#[test]
-fn signers_that_are_behind_excuse_a_chair_in_a_crowd_until_the_blocks_ahead_are_sealed() {
-    let log = Log::serving(1, 1);
-    // A block becomes final in each of the first seconds, and the first is sealed after ten.
-    let seconds_until_fault = |keys: u32| {
-        let mut pool = under_a_chair(Pool::default());
-        for whose in (1..=keys).cycle().zip(0..30) {
-            wait(&mut pool, whose.0, padded(&log, whose, 60, 16_000));
-        }
-        (0..30).find(|&second| {
-            let (ms, sealed_height) = (1_000 * second, u64::from(second > 10));
-            if second < 3 {
-                let held = accept(&mut pool, second + 1, &[ordinary(&log, 99, second as u16)], ms);
-                execute(&mut pool, &held, 99, ms);
-            }
-            pool.oversight.note_finalized(3, Duration::from_secs(2), at(ms));
-            pool.oversee(Signers { sealed_height, usual_time: USUAL_TIME, now: at(ms) }, 600_000);
-            pool.oversight.found_fault_at.is_some()
-        })
-    };
-    assert_eq!([10, 2].map(seconds_until_fault), [Some(15), Some(5)]);
-}
-
-#[test]
-fn only_a_chair_that_finalizes_other_blocks_starves_an_update() {
-    let log = Log::serving(1, 1);
-    let seconds_until_fault = |progress_from: u64| {
-        let mut pool = under_a_chair(Pool::default());
-        wait(&mut pool, 1, ordinary(&log, 1, 0));
-        (0..30).find(|&second| {
-            if second >= progress_from {
-                pool.oversight.note_finalized(0, Duration::from_secs(2), at(1_000 * second));
-            }
-            oversee(&mut pool, 1_000 * second);
-            pool.oversight.found_fault_at.is_some()
-        })
-    };
-    assert_eq!([0, 10, 99].map(seconds_until_fault), [Some(5), Some(15), None]);
 }
 
 /// After how many seconds, of 60, it finds fault with a chair that proposes an update each second, so `late_ms`.
