@@ -184,6 +184,8 @@ struct Epoch {
     refused: u64,
     /// The number of the latest term in which each site has voted.
     voted: BTreeMap<Site, u64>,
+    /// The latest view in which this replica has voted.
+    own_vote: u64,
     /// The latest view for which each site has sent a certificate. It can lie only about itself.
     reached: BTreeMap<Site, u64>,
     quits: Quits,
@@ -234,6 +236,7 @@ impl Pacemaker {
             left_open,
             refused,
             voted,
+            own_vote: 0,
             reached,
             quits: Quits::default(),
             already_quit: BTreeSet::new(),
@@ -321,6 +324,9 @@ impl Pacemaker {
         let margin =
             matches!(event, Event::Certified).then(|| self.margin(now)).unwrap_or_default();
         let Some(epoch) = self.epochs.get_mut(&number) else { return };
+        if matches!(event, Event::Vote { site, .. } if site == self.me) {
+            epoch.own_vote = view.max(epoch.own_vote);
+        }
         let terms = epoch.schedule.terms();
         let term = (terms.start(view) == epoch.term.start).then_some(&mut epoch.term);
         match (event, term) {
@@ -442,6 +448,11 @@ impl Pacemaker {
     /// The earliest view of `epoch` that the engine has not left.
     pub fn view(&self, epoch: u64) -> u64 {
         self.epochs.get(&epoch).map_or(1, |it| it.view)
+    }
+
+    /// The latest view of `epoch` that the engine is in or has voted in. Its votes run ahead of its certificates.
+    pub fn furthest_view(&self, epoch: u64) -> u64 {
+        self.epochs.get(&epoch).map_or(1, |it| it.view.max(it.own_vote))
     }
 
     /// How many sites have sent a certificate for this view, or for a later one.

@@ -4,8 +4,9 @@
 //! A site that was away since before the fork agrees with both histories, so the
 //! [links](crate::net::same_history) alone would let it carry them over.
 //!
-//! Rule: an engine leaps only to a view that f + 1 voters say they have reached. That delays no sound
-//! cluster: of any quorum, f + 1 have signed the certificate, and each repeats its newest while it waits.
+//! Rule: an engine leaps only to a view in which it has voted, or that f + 1 voters say they have reached.
+//! That stops no sound cluster. Of any quorum, f + 1 have voted for the newest certificate, so they take it
+//! from whoever has it, and each repeats its newest while it waits.
 
 use super::timer::ViewTimer;
 use crate::votes::Scheme;
@@ -54,7 +55,7 @@ impl Horizon {
 
     fn hides(&self, view: u64) -> bool {
         let near = view.saturating_sub(NEAR_VIEWS);
-        self.timer.view().max(self.rejoined_view) < near
+        self.timer.furthest_view().max(self.rejoined_view) < near
             && !self.timer.has_honest_site_reached(near)
     }
 }
@@ -147,9 +148,8 @@ mod tests {
         channel.recv().now_or_never().unwrap().is_ok()
     }
 
-    /// The engine is in view 10. Sites 6 and 7 hold a lost history, and the others have got to view 100.
-    #[test]
-    fn two_sites_cannot_make_an_engine_leap_into_a_lost_history() {
+    /// That of an engine at site 7, which is in view 10.
+    fn horizon() -> (Arc<Horizon>, Arc<Roster>) {
         let Replica { node, chain, dates, net, health, mempool, .. } = Replica::for_test(0);
         let affairs = Affairs::at_genesis(&node.cluster);
         let (roster, budgets) = (affairs.roster.clone(), net.budgets.clone());
@@ -158,10 +158,31 @@ mod tests {
         let around = Surroundings { node, chain, dates, budgets, health, mempool };
         let timer = Arc::new(ViewTimer::new(around, leaders, 0));
         timer.step(9, septet_protocol::pacemaker::Event::Certified);
-        let horizon = Arc::new(Horizon { scheme, timer, rejoined_view: 0 });
-        let from = |site: Site, bytes: Bytes| {
-            One(Some((public_key(&roster.card(site).unwrap().member.identity), bytes.into())))
-        };
+        (Arc::new(Horizon { scheme, timer, rejoined_view: 0 }), roster)
+    }
+
+    fn message(roster: &Roster, site: Site, bytes: Bytes) -> One {
+        One(Some((public_key(&roster.card(site).unwrap().member.identity), bytes.into())))
+    }
+
+    /// It has voted for a window of blocks, and of the sites that are left only one has their certificates.
+    #[test]
+    fn an_engine_takes_from_one_peer_the_certificate_of_a_view_in_which_it_has_voted() {
+        let (horizon, roster) = horizon();
+        let is_taken =
+            |view| passes(horizon.certificates(message(&roster, 6, certificate(&roster, view))));
+        let vote = |site| septet_protocol::pacemaker::Event::Vote { site, nullifies: false };
+        horizon.timer.step(40, vote(6));
+        assert!(!is_taken(40));
+        horizon.timer.step(40, vote(7));
+        assert_eq!([40, 900].map(is_taken), [true, false]);
+    }
+
+    /// Sites 6 and 7 hold a lost history, and the others have got to view 100.
+    #[test]
+    fn two_sites_cannot_make_an_engine_leap_into_a_lost_history() {
+        let (horizon, roster) = horizon();
+        let from = |site, bytes| message(&roster, site, bytes);
         let is_taken =
             |site, view| passes(horizon.certificates(from(site, certificate(&roster, view))));
         let repairs = |view| {

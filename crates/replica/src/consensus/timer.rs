@@ -80,6 +80,11 @@ impl ViewTimer {
         self.ask(|it| it.view(self.epoch))
     }
 
+    /// The same, or a later one in which it has voted.
+    pub fn furthest_view(&self) -> u64 {
+        self.ask(|it| it.furthest_view(self.epoch))
+    }
+
     /// Whether f + 1 voters have sent a certificate for `view`, or for a later one.
     pub fn has_honest_site_reached(&self, view: u64) -> bool {
         self.ask(|it| it.sites_that_reached((self.epoch, view))) > self.around.node.cluster.faults()

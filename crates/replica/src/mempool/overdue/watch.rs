@@ -255,7 +255,8 @@ impl Pool {
         follows_last: bool,
     ) {
         let (block, mut watch) = (&held.block, std::mem::take(&mut self.watch));
-        let before = if follows_last { watch.version_height } else { block.height.saturating_sub(1) };
+        let before =
+            if follows_last { watch.version_height } else { block.height.saturating_sub(1) };
         watch.version_height = if work.is_some() { block.height } else { before };
         let chair = self.oversight.chair.filter(|it| it.peer.site == block.leader);
         if let Some(Bounds { other_sites, capacity }) = watch.bounds
