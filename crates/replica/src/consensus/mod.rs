@@ -67,6 +67,8 @@ use simplex::{EngineRuntime, TolerantBlocker};
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use timer::{Surroundings, ViewTimer};
 
+/// An engine, the alarm of its journal, and that journal.
+type Running<E> = (Handle<()>, Alarm, Arc<Sections<E>>);
 type EpochChannels = [(SubSender<Sending>, SubReceiver<PublicKey>); 3];
 
 /// Vote journals of so many epochs before the stored one are looked for and removed at start.
@@ -112,7 +114,7 @@ impl<E: Runtime> Consensus<E> {
         self.health.note_started();
         let health = self.health.clone();
         self.ctx.child("probe").spawn(move |ctx| async move { health.probe_disk(ctx).await });
-        let mut engines: BTreeMap<u64, (Handle<()>, Alarm, Arc<Sections<E>>)> = BTreeMap::new();
+        let mut engines: BTreeMap<u64, Running<E>> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels)> = None;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
