@@ -19,7 +19,9 @@ so the next update of the name was not submitted until then, and its own wait co
 | Let sites never delay a signed reply | A guard of 0.3.0 would then lose changes, which is [H11](bug-h11-guard-at-older-sites.md) the other way round |
 | Count from the first update of each second | Two hosts that share a key may have different clocks |
 
-**Cost.** A hostile site that is among the first to sign can make a guard's NOERROR to `nsupdate` take 1.05 s. Before, it could not. Outcomes for which a guard asks so share a signature in groups of 256 or 128, and not 512.
+At first the guard went by the first f + 1 signatures, so one quick hostile site could make every NOERROR wait. If those disagree, it now reads on until f + 1 agree, or for 0.75 s at most (`two_hostile_sites_cannot_make_a_reply_wait`).
+
+**Cost.** Outcomes for which a guard asks so share a signature in groups of 256 or 128, and not 512.
 Whoever is on the path of a guard of 0.3.0 can add the option, and so take its protection away. A saved update that changes no record, such as the deletion of a free name, still waits: only execution knows that.
 
 **Result.** The slowest of the 15 attempts took 0.88 s, which was the winner's. The refusals took 0.03 to 0.09 s.

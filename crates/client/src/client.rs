@@ -7,6 +7,7 @@ use crate::{
     link::{Backoff, Link, ReplyTo},
     tally::{Reply, Tally},
     trust::Trust,
+    update::Wait,
 };
 use domain::base::iana::Rcode;
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -194,6 +195,11 @@ impl Client {
         let (mut backoffs, mut pauses) = (Vec::new(), FuturesUnordered::new());
         let mut timer = pin!(sleep_until(deadline.min(start + SIGN_AGAIN)));
         let threshold = crate::cluster::threshold(self.links.len());
+        // Rule: hostile sites alone cannot make a sender wait. So further signatures have until the timer.
+        let is_last_word = |(_, receipt): &(_, Option<Receipt>)| {
+            receipt.as_ref().and_then(|it| update.wait_after(it)) != Some(Wait::InDoubt)
+        };
+        let mut settled = None;
         loop {
             tokio::select! {
                 biased;
@@ -206,9 +212,9 @@ impl Client {
                         backoffs.resize_with(self.links.len(), Backoff::default);
                         pauses.push(sleep(backoffs[to].next_pause()).map(move |()| to));
                     };
-                    if let Some(settled) = reply.and_then(count) {
-                        congestion.note_outcome();
-                        return Some(settled);
+                    settled = reply.and_then(count).or(settled);
+                    if settled.as_ref().is_some_and(is_last_word) {
+                        break;
                     } else if is_signed {
                         if !signers.contains(&from) {
                             signers.push(from);
@@ -234,6 +240,9 @@ impl Client {
                     }
                 }
                 () = &mut timer => {
+                    if settled.is_some() {
+                        break;
+                    }
                     let now = Some(Instant::now()).filter(|now| *now < deadline)?;
                     have_signed.extract_if(.., |(_, due)| *due <= now).for_each(|(to, _)| send(to));
                     // That site may be honest, so its word is worth one round without a permit.
@@ -250,6 +259,8 @@ impl Client {
                 Some(to) = pauses.next() => send(to),
             }
         }
+        congestion.note_outcome();
+        settled
     }
 }
 

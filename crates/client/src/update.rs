@@ -239,8 +239,10 @@ impl Update {
 /// Why an outcome is kept from the update's signer for a moment.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Wait {
-    /// A site has asked for that.
+    /// An honest site has asked for that.
     Asked,
+    /// Those who have asked for it may all be hostile.
+    InDoubt,
     /// The sites are of a release that does not say.
     OlderSites,
 }
@@ -326,8 +328,12 @@ impl SignedUpdate {
         (self.may_be_made_twice && receipt.rcode == Rcode::NOERROR).then_some(())?;
         let said = Vec::from_iter(receipt.signatures.values().filter_map(|it| it.must_wait()));
         let threshold = crate::cluster::threshold(receipt.roster.voting_keys.len());
-        let is_free = said.iter().filter(|must_wait| !**must_wait).count() >= threshold;
-        (!is_free).then_some(if said.is_empty() { Wait::OlderSites } else { Wait::Asked })
+        let free = said.iter().filter(|must_wait| !**must_wait).count();
+        (free < threshold).then_some(match receipt.signatures.len() - free < threshold {
+            true => Wait::InDoubt,
+            false if said.is_empty() => Wait::OlderSites,
+            false => Wait::Asked,
+        })
     }
 
     /// What it may take of its registrar's quota.

@@ -100,8 +100,8 @@ async fn a_reply_that_waits_holds_up_no_later_update_of_its_connection() {
 
 /// If each waited, that would take a minute.
 #[tokio::test]
-async fn no_other_reply_waits() {
-    let (scene, began) = (Scene::new(|_| Some(false)), Instant::now());
+async fn two_hostile_sites_cannot_make_a_reply_wait() {
+    let (scene, began) = (Scene::new(|site| Some(site < 3)), Instant::now());
     for id in 0..60 {
         assert_eq!(exchange(&scene.guard, &scene.message(id)).await.header().rcode().to_int(), 0);
     }
