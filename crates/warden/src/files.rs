@@ -3,6 +3,7 @@
 //! Rule: whatever is written into a site's folder belongs to that folder's owner, who runs the site,
 //! even if root runs the command.
 
+use crate::fault_points::{self, Step};
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::{Gid, Uid, geteuid, setfsgid, setfsuid};
 use septet_ledger::Genesis;
@@ -56,7 +57,9 @@ fn replace(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()
         if keeps_access {
             crate::access::inherit(&file, path)?;
         }
+        fault_points::before(Step::Write, &draft)?;
         fill(&mut file)?;
+        fault_points::before(Step::Flush, &draft)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         sync_entry(path)
@@ -117,6 +120,7 @@ pub fn other_owner(folder: &Path) -> Result<Option<(Uid, Gid)>> {
 /// Makes the creation or renaming of `path` survive a power loss.
 pub fn sync_entry(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    fault_points::before(Step::Flush, path)?;
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
 

@@ -13,6 +13,7 @@ mod clock;
 mod config;
 pub mod control;
 mod driver;
+mod fault_points;
 pub mod files;
 mod firewall;
 mod handout;

@@ -2,6 +2,9 @@
 //!
 //! Rule: no other process touches that volume. A thread that waits for it in the kernel outlasts
 //! `kill -9`, and its process then keeps its locks and ports (journal/bug-692-hung-witness.md).
+//!
+//! Rule: it announces each write beforehand. So whatever fails then, the warden knows whether a record
+//! that it finds later can be its own.
 
 use super::{
     Record,
@@ -19,10 +22,18 @@ use std::{
     path::{self, Component, Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
+    time::{Duration, Instant},
 };
 
 /// The longest that a command or a starting warden waits for the volume to do one thing.
 const PATIENCE_MS: u16 = 3_000;
+/// A request that fails at once is made so often, so that one bad read does not pass for an empty witness.
+const TRIES: usize = 3;
+const FAILS_AT_ONCE: Duration = Duration::from_secs(1);
+
+/// The first byte of each message of the process.
+const REPLY: u8 = 0;
+const WRITE_BEGINS: u8 = 1;
 
 /// What the file held, or the text of an error.
 type Reply = Result<Option<Record>, String>;
@@ -33,6 +44,8 @@ pub(super) struct Helper {
     is_thread: bool,
     running: Option<Running>,
     stuck: Vec<Child>,
+    /// The last record that it has begun to write, whatever came of that.
+    pub last_write: Option<Record>,
 }
 
 struct Running {
@@ -45,12 +58,24 @@ struct Running {
 
 impl Helper {
     pub fn new(place: Place, is_thread: bool) -> Self {
-        Self { place, is_thread, running: None, stuck: Vec::new() }
+        Self { place, is_thread, running: None, stuck: Vec::new(), last_write: None }
     }
 
     /// Fails if the volume does not respond soon.
     pub fn ask(&mut self, request: &Request) -> Result<Option<Record>> {
+        let began = Instant::now();
+        for _ in 1..TRIES {
+            let reply = self.ask_until(request, |_| true);
+            if reply.is_ok() || began.elapsed() > FAILS_AT_ONCE {
+                return reply;
+            }
+        }
         self.ask_until(request, |_| true)
+    }
+
+    /// False if the last request has failed because the process ended, or was given up.
+    pub fn has_replied(&self) -> bool {
+        self.running.is_some()
     }
 
     /// Writes what `edit` makes of the record. Fails if the volume does not respond soon.
@@ -80,11 +105,13 @@ impl Helper {
         gives_up: impl Fn(&Running) -> bool,
     ) -> Result<Option<Record>> {
         let reply = self.reply_to(request, gives_up);
-        if let Some(mut process) =
-            self.running.take_if(|_| reply.is_err()).and_then(|it| it.process)
-        {
-            let _ = process.kill();
-            self.stuck.push(process);
+        if let Some(mut running) = self.running.take_if(|_| reply.is_err()) {
+            let _ = running.process.as_mut().map(Child::kill);
+            // From now on it can begin no write, but it may just have announced one.
+            if matches!(running.next_message(0), Ok(Some(WRITE_BEGINS))) {
+                self.last_write = request.new_record().cloned();
+            }
+            self.stuck.extend(running.process);
         }
         reply?.map_err(anyhow::Error::msg)
     }
@@ -101,11 +128,10 @@ impl Helper {
         };
         running.requests.write_all(&borsh::to_vec(request)?).context(FAILED)?;
         loop {
-            match poll(&mut [PollFd::new(running.replies.as_fd(), PollFlags::POLLIN)], PATIENCE_MS)
-            {
-                Ok(1..) => break,
-                Err(nix::Error::EINTR) => {}
-                _ => ensure!(
+            match running.next_message(PATIENCE_MS).context(FAILED)? {
+                Some(WRITE_BEGINS) => self.last_write = request.new_record().cloned(),
+                Some(_) => break,
+                None => ensure!(
                     !gives_up(running),
                     "the witness {} does not respond",
                     self.place.dir().display()
@@ -148,6 +174,17 @@ impl Running {
         replies.read_exact(&mut [0]).inspect_err(|_| drop(process.as_mut().map(Child::wait)))?;
         Ok(Self { requests, replies, process, mounts })
     }
+
+    /// The first byte of its next message, if that comes in time.
+    fn next_message(&mut self, patience_ms: u16) -> io::Result<Option<u8>> {
+        loop {
+            match poll(&mut [PollFd::new(self.replies.as_fd(), PollFlags::POLLIN)], patience_ms) {
+                Ok(1..) => return u8::deserialize_reader(&mut self.replies).map(Some),
+                Err(nix::Error::EINTR) => {}
+                _ => return Ok(None),
+            }
+        }
+    }
 }
 
 /// The numbers of the mounts at `dir` and above it. It follows no link, since that might hang.
@@ -175,8 +212,9 @@ fn serve(place: &Place, mut input: impl Read, mut output: impl Write) -> Result<
     let mut send = |bytes: &[u8]| output.write_all(bytes).and_then(|()| output.flush());
     send(&[0])?;
     while let Ok(request) = Request::deserialize_reader(&mut input) {
-        let reply: Reply = place.carry_out(request).map_err(|error| format!("{error:#}"));
-        send(&borsh::to_vec(&reply)?)?;
+        let outcome = place.carry_out(request, || send(&[WRITE_BEGINS]));
+        let reply: Reply = outcome.map_err(|error| format!("{error:#}"));
+        send(&borsh::to_vec(&(REPLY, reply))?)?;
     }
     Ok(())
 }

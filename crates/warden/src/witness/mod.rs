@@ -11,6 +11,8 @@
 //! Rule: a file that may be out of date confirms no disk, but can still show that one is old. So it
 //! is with one on a [`volume`] that is unfit.
 
+#[cfg(test)]
+mod aimed_search;
 mod file;
 mod helper;
 mod old_files;
@@ -21,14 +23,13 @@ mod slots;
 #[cfg(test)]
 mod tests;
 mod volume;
+mod writer;
 
 pub use file::WitnessFile;
 pub use helper::run_helper;
 pub use record::Record;
 
 use anyhow::Result;
-use helper::Helper;
-use place::Request;
 use septet_ledger::{Problem, ProblemKind, Watermark, handover::Order};
 use std::{
     collections::BTreeMap,
@@ -37,6 +38,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tracing::warn;
+use writer::Writer;
 
 /// While no vote waits, the file is read this often, and written if the record has changed.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -90,88 +92,20 @@ impl Witness {
     }
 
     fn with_file(file: WitnessFile, poll_interval: Duration) -> Self {
-        let mut helper = file.helper();
-        let read = helper.ask(&Request::READ).inspect_err(|error| warn!("{error:#}"));
-        let mut record = read.ok().flatten().unwrap_or_default();
-        // If it has read nothing, its first update only reads.
-        let mut known = Some(record.clone());
-        let mut rewrite = || {
-            helper.ask(&Request::Update { expects: None, new: None })?;
-            helper.change(|it| it.clone_from(&record))
-        };
-        let (is_empty, fitness) = (record == Record::default(), file.fitness_request());
-        let is_stale = !is_empty && rewrite().is_err();
-        let flaw = fitness.as_ref().filter(|_| !is_empty).and_then(|it| helper.ask(it).err());
-        if is_stale || flaw.is_some() {
-            record = record.without_confirmations();
-        }
-        let flaw = flaw.map(|error| format!("{error:#}"));
-        let witness = Self(Arc::new(Mutex::new(State { record, flaw, ..State::default() })));
+        let (mut writer, state) = Writer::open(&file);
+        let witness = Self(Arc::new(Mutex::new(state)));
         let shared = Arc::downgrade(&witness.0);
-        let writer = thread::spawn(move || {
+        let thread = thread::spawn(move || {
             septet_server::set_thread_urgent(true);
-            let (mut is_flushed, mut is_judged) = (false, false);
             while let Some(witness) = shared.upgrade().map(Self).filter(|it| !it.state().is_ending)
             {
-                witness.state().tried_at = Some(Instant::now());
-                witness.note_outcome(witness.update(&mut helper, &mut known, &mut is_flushed));
-                // Another volume fails the next update, or holds another record.
-                let was_judged = std::mem::replace(&mut is_judged, is_flushed);
-                if let Some(request) = fitness.as_ref().filter(|_| is_flushed && !was_judged) {
-                    witness.note_fitness(helper.ask_patiently(request).map(drop));
-                }
+                writer.attempt(&witness);
                 drop(witness);
                 thread::park_timeout(poll_interval);
             }
         });
-        witness.state().writer = Some(writer);
+        witness.state().writer = Some(thread);
         witness
-    }
-
-    /// `known` is what the file held when this warden last read or wrote it. If it holds something
-    /// else, its volume has come late, or this machine was restored with its memory.
-    ///
-    /// Once that `is_flushed` it is only read, since each pledge of an outage comes as a vote does.
-    fn update(
-        &self,
-        helper: &mut Helper,
-        known: &mut Option<Record>,
-        is_flushed: &mut bool,
-    ) -> Result<()> {
-        let state = self.state();
-        let record = state.record.clone();
-        let votes = state.voters.values().filter_map(|it| Some((it.run, it.waiting?)));
-        let votes = BTreeMap::from_iter(votes);
-        drop(state);
-
-        // What it has only read may stem from a write whose flush has failed.
-        let was_flushed = std::mem::take(is_flushed);
-        let writes = known.as_ref() != Some(&record) || !(votes.is_empty() || was_flushed);
-        let update =
-            Request::Update { expects: known.clone(), new: writes.then(|| record.clone()) };
-        let (found, outcome) = match helper.ask_patiently(&update) {
-            Ok(found) => (found, Ok(())),
-            Err(error) => match helper.ask_patiently(&Request::READ) {
-                Ok(found) => (found, Err(error)),
-                Err(_) => return Err(error),
-            },
-        };
-        let mut state = self.state();
-        if found != *known {
-            let written = std::mem::replace(known, found.clone()).filter(|_| was_flushed);
-            let found = found.unwrap_or_default();
-            let has_forgotten = written.is_some_and(|it| state.record.disown_votes(&it, &found));
-            if state.record.catch_up_with(found) || has_forgotten {
-                state.has_news = true;
-                state.voters.clear();
-            }
-        } else if outcome.is_ok() {
-            (*known, *is_flushed) = (Some(record), writes || was_flushed);
-            for voter in state.voters.values_mut() {
-                votes.get(&voter.run).inspect(|vote| voter.let_send(**vote));
-            }
-        }
-        outcome
     }
 
     fn note_outcome(&self, outcome: Result<()>) {

@@ -5,7 +5,7 @@ use crate::{Folder, files};
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
-    fs,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -33,24 +33,36 @@ pub(super) enum Request {
 
 impl Request {
     pub const READ: Self = Self::Exchange { expects: None, new: None };
+
+    /// The record that it may write.
+    pub fn new_record(&self) -> Option<&Record> {
+        match self {
+            Self::Exchange { new, .. } | Self::Update { new, .. } => new.as_ref(),
+            Self::Check | Self::CheckVolume { .. } => None,
+        }
+    }
 }
 
 impl Place {
-    /// Returns what the file held, if the request reads it.
-    pub fn carry_out(&self, request: Request) -> Result<Option<Record>> {
+    /// Returns what the file held, if the request reads it. A write begins only after `announce`.
+    pub fn carry_out(
+        &self,
+        request: Request,
+        announce: impl FnOnce() -> io::Result<()>,
+    ) -> Result<Option<Record>> {
         if let Request::Check | Request::Update { .. } = request {
             self.check_place()?;
         }
         match request {
             Request::Check => {
-                slots::exchange(&self.path, None, None)?;
+                slots::exchange(&self.path, None, None, announce)?;
                 let probe = self.path.with_extension(format!("probe-{}", std::process::id()));
                 files::write(&probe, [0])?;
                 fs::remove_file(probe)?;
             }
             Request::CheckVolume { may_be_paused } => self.check_volume(may_be_paused)?,
             Request::Exchange { expects, new } | Request::Update { expects, new } => {
-                return slots::exchange(&self.path, expects.as_ref(), new.as_ref());
+                return slots::exchange(&self.path, expects.as_ref(), new.as_ref(), announce);
             }
         }
         Ok(None)

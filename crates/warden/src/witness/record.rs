@@ -99,16 +99,17 @@ impl Record {
         self
     }
 
-    /// The file has been `found` with later votes than this warden has last `written` there, so the machine
-    /// was restored with its memory. Rule: the disk must then not pass for the one that has those votes,
-    /// even if its replica has since written as many others. True if that concerns any incarnation.
-    pub(crate) fn disown_votes(&mut self, written: &Self, found: &Self) -> bool {
+    /// If the file is `found` with later votes than this warden has last `written` there, and than it has
+    /// `read` there, the machine was restored with its memory. Rule: the disk must then not pass for the one
+    /// that has those votes, even if its replica has since written as many others. True if that concerns
+    /// any incarnation.
+    pub(crate) fn disown_votes(&mut self, written: &Self, read: &Self, found: &Self) -> bool {
         let mut has_disowned = false;
         for (number, own) in &mut self.watermarks {
             let votes =
                 |record: &Self| record.watermark(*number).map(|it| (it.round, it.last_vote));
             let Some((written, found)) = votes(written).zip(votes(found)) else { continue };
-            if written < found {
+            if written < found && votes(read) < Some(found) {
                 (own.round, own.disk) = (own.round.max(found.0), DiskState::Unconfirmed);
                 own.last_vote = own.last_vote.max(found.1);
                 own.last_vote.file = own.last_vote.file.saturating_add(FILES_OUT_OF_REACH);

@@ -7,7 +7,10 @@
 //! Rule: if any part is damaged, the rest confirms no disk, since that part may have been the newest.
 
 use super::{Record, old_files};
-use crate::files;
+use crate::{
+    fault_points::{self, Step},
+    files,
+};
 use anyhow::{Context, Result};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use sha2::{Digest, Sha256};
@@ -38,11 +41,12 @@ struct Stored {
 }
 
 /// Returns the record of the witness at `path`, if it has any. If that is what the caller `expects`, a
-/// `new` one is flushed in its place.
+/// `new` one is flushed in its place, once `announce` has succeeded.
 pub(super) fn exchange(
     path: &Path,
     expects: Option<&Record>,
     new: Option<&Record>,
+    announce: impl FnOnce() -> io::Result<()>,
 ) -> Result<Option<Record>> {
     let (own, second_path) = (open(path, new.is_some())?, old_files::second_file(path));
     // A write of a warden that was killed may still be under way. Not every network share has locks.
@@ -55,6 +59,7 @@ pub(super) fn exchange(
     let is_whole = own.is_some() && both().all(|it| it.is_whole);
     let found = if is_whole { merged } else { merged.map(Record::without_confirmations) };
     if let Some(new) = new.filter(|_| found.as_ref() == expects) {
+        announce()?;
         write(path, own.as_ref(), new)?;
         if second.is_some() {
             let failed = || format!("cannot remove {}", second_path.display());
@@ -72,8 +77,9 @@ fn write(path: &Path, old: Option<&Stored>, record: &Record) -> Result<()> {
     buffer.0.chunks_mut(SLOT_BYTES).for_each(|it| it[..slot.len()].copy_from_slice(&slot));
     let Some((file, _)) = old else { return files::write(path, buffer.0) };
     let blocks = &buffer.0[..slot.len().next_multiple_of(BLOCK_BYTES)];
-    let written = file.write_all_at(blocks, count % 2 * SLOT_BYTES as u64);
-    written
+    fault_points::before(Step::Write, path)
+        .and_then(|()| file.write_all_at(blocks, count % 2 * SLOT_BYTES as u64))
+        .and_then(|()| fault_points::before(Step::Flush, path))
         .and_then(|()| file.sync_data())
         .with_context(|| format!("cannot write {}", path.display()))
 }
@@ -92,8 +98,9 @@ fn open(path: &Path, is_for_writing: bool) -> Result<Option<File>> {
 
 fn read(mut file: File, path: &Path) -> Result<Stored> {
     let mut buffer = Buffer([0; _]);
-    let length =
-        file.read(&mut buffer.0).with_context(|| format!("cannot read {}", path.display()))?;
+    let length = fault_points::before(Step::Read, path)
+        .and_then(|()| file.read(&mut buffer.0))
+        .with_context(|| format!("cannot read {}", path.display()))?;
     let bytes = &buffer.0[..length];
     if let Some(record) = without_checksum(bytes).and_then(old_files::decode_short) {
         return Ok(Stored { file, record: Some(record), count: None, is_whole: true });

@@ -28,7 +28,10 @@ fn founded() -> (Arc<Cluster>, Watermark) {
 }
 
 /// A site's folder with a folder `witness` beside it, and what is kept at `place`.
-fn site_with_witness(place: &str, host: &str) -> (tempfile::TempDir, WitnessFile, Record) {
+pub(super) fn site_with_witness(
+    place: &str,
+    host: &str,
+) -> (tempfile::TempDir, WitnessFile, Record) {
     let (dir, (cluster, watermark)) = (tempfile::tempdir().unwrap(), founded());
     ["site/data", "witness"].iter().for_each(|it| fs::create_dir_all(dir.path().join(it)).unwrap());
     let rest = "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'";
@@ -43,12 +46,12 @@ fn site_with_witness(place: &str, host: &str) -> (tempfile::TempDir, WitnessFile
 }
 
 impl WitnessFile {
-    fn write(&self, record: &Record) -> Result<()> {
+    pub(super) fn write(&self, record: &Record) -> Result<()> {
         self.helper().change(|it| it.clone_from(record))
     }
 }
 
-fn record_of(witness: &Witness) -> Record {
+pub(super) fn record_of(witness: &Witness) -> Record {
     witness.with(|record| record.clone())
 }
 
@@ -73,7 +76,7 @@ fn write_two_files(file: &WitnessFile, first: &Record, second: &Record) {
 }
 
 /// `record` after a vote in `view`, which leaves so many `records` in the journal.
-fn with_vote(record: &Record, view: u64, records: u64) -> Record {
+pub(super) fn with_vote(record: &Record, view: u64, records: u64) -> Record {
     let (mut record, mut watermark) = (record.clone(), report_of(record, (0, view)).unwrap());
     watermark.last_vote.records = records;
     record.note(1, watermark);
