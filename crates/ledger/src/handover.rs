@@ -148,6 +148,8 @@ pub enum Order {
     Attestation(crate::Attestation),
     /// Whether it is about to be restarted or suspended. Meanwhile it shows scouts no vote.
     Notice(bool),
+    /// A replica of the site has [missed a pause](Report::MissedPause).
+    DistrustClock,
     /// Stop answering, give the leases back and end.
     Retire,
 }

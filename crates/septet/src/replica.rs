@@ -51,6 +51,9 @@ pub struct Options {
     /// An uptime after which the warden's scout has seen a quorum of other sites seal
     #[arg(long, value_name = "MS")]
     pub quorum_seen: Option<u64>,
+    /// A replica of the site has missed a pause, whether or not the site's folder says so yet
+    #[arg(long)]
+    pub missed_pause: bool,
     /// What the site's witness remembers of this incarnation
     #[arg(long, value_name = "HEX")]
     pub watermark: Option<String>,
@@ -98,7 +101,8 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
             date_ms: septet_protocol::timing::as_ms(std::time::SystemTime::now()),
             uptime_ms: septet_server::since_boot().as_millis() as u64,
         });
-    let clock = config.clock(&folder, &cluster.genesis.sites);
+    let mut clock = config.clock(&folder, &cluster.genesis.sites);
+    clock.has_missed_a_pause |= options.missed_pause;
     let (has_missed_a_pause, clock) = (clock.has_missed_a_pause, clock.open());
     let mut gaps = Vec::new();
     // Rule: no thread has been started yet, so this binds them all.

@@ -33,7 +33,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             zone_key.is_none() || good.zone_key.is_none() || good.zone_key == *zone_key;
         ensure!(is_same_key, "{} holds another key than before", key_file.display());
     }
-    if let Some(joined) = folder.proven_genesis() {
+    if let Some(joined) = folder.proven_genesis()? {
         let path = folder.genesis_file();
         ensure!(joined == *genesis, "{} has changed: restore it", path.display());
     }

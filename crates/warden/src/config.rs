@@ -147,7 +147,7 @@ impl Config {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
             is_trial: crate::clock::is_trial(sites),
-            has_missed_a_pause: folder.missed_pause_file().exists(),
+            has_missed_a_pause: folder.missed_pause().read().may_be_present(),
         }
     }
 

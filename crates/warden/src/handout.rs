@@ -126,7 +126,7 @@ impl Handout {
             let handout = sound.and_then(|(_, line)| serde_json::from_str(line).ok());
             handout.with_context(|| format!("{} is damaged", path.display()))
         };
-        path.exists().then(read).transpose()
+        files::exists(&path)?.then(read).transpose()
     }
 
     pub(crate) fn save_as_last_good(&self, folder: &Folder) -> Result<()> {

@@ -21,6 +21,7 @@ mod listeners;
 mod log;
 pub mod machine;
 mod mirror_dir;
+pub mod notes;
 mod routes;
 mod sandbox;
 mod segments;

@@ -4,6 +4,7 @@ use crate::{
     files::{self, Lock},
     handout::checksum,
     machine::Folders,
+    notes::{Note, Notes},
 };
 use anyhow::{Context, Result, ensure};
 use nix::libc;
@@ -31,14 +32,14 @@ const NUMBER_ATTRIBUTE: &str = "user.septet.incarnation";
 const TICKET_ATTRIBUTE: &str = "user.septet.ticket";
 const SEAL_ATTRIBUTE: &str = "user.septet.seal";
 
-/// The folder of one site.
+/// The folder of one site. Clones share the [writes that are owed](crate::notes) to it.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder(PathBuf, Notes);
 
 impl Folder {
     /// Names a folder, which need not exist yet.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self(path.into())
+        Self(path.into(), Notes::default())
     }
 
     /// Names a folder that must hold a site.
@@ -67,9 +68,18 @@ impl Folder {
         self.0.join("site.toml")
     }
 
-    /// While this exists, the site trusts no clock, since one has missed a pause.
-    pub fn missed_pause_file(&self) -> PathBuf {
-        self.0.join("missed-pause")
+    pub(crate) fn notes(&self) -> &Notes {
+        &self.1
+    }
+
+    /// The note with this name in the warden's folder.
+    pub(crate) fn note(&self, name: &str) -> Note {
+        self.1.at(self.warden_dir().join(name))
+    }
+
+    /// While this is present, the site trusts no clock, since one has missed a pause.
+    pub(crate) fn missed_pause(&self) -> Note {
+        self.1.at(self.0.join("missed-pause"))
     }
 
     /// What the site made public when it was set up.
@@ -166,70 +176,38 @@ impl Folder {
 
     /// The Unix time from which the schedule counts. If it is lost, the site's slot merely moves.
     pub(crate) fn first_seal_ms(&self) -> Option<u64> {
-        files::read(&self.first_seal_file()).ok()?.trim().parse().ok()
+        self.first_seal().read().known().ok()??.trim().parse().ok()
     }
 
-    pub(crate) fn set_first_seal_ms(&self, unix_ms: u64) {
-        let written = files::write(&self.first_seal_file(), format!("{unix_ms}\n"));
-        written.unwrap_or_else(|error| warn!("{error:#}"));
+    pub(crate) fn first_seal(&self) -> Note {
+        self.note("first-seal")
     }
 
-    fn first_seal_file(&self) -> PathBuf {
-        self.warden_dir().join("first-seal")
+    /// Present if the last roster that its warden was shown has another machine in this one's place.
+    pub fn displaced(&self) -> Note {
+        self.note("displaced")
     }
 
-    /// Whether the last roster that its warden was shown has another machine in this one's place.
-    pub fn is_displaced(&self) -> bool {
-        self.displaced_file().exists()
+    /// Present once two seals have proven that this site may hold the only copy of a history.
+    pub(crate) fn forked(&self) -> Note {
+        self.note("forked")
     }
 
-    pub(crate) fn set_is_displaced(&self, is_displaced: bool) {
-        Self::set_flag(&self.displaced_file(), is_displaced);
+    /// Present if a warden has been shown such seals, and knew better while the site was up.
+    pub(crate) fn fork_shown(&self) -> Note {
+        self.note("fork-shown")
     }
 
-    fn displaced_file(&self) -> PathBuf {
-        self.warden_dir().join("displaced")
+    /// Where the volume of the site's witness was last seen.
+    pub(crate) fn witness_seat(&self) -> Note {
+        self.note("witness-volume")
     }
 
-    /// Whether two seals have proven that this site may hold the only copy of a history.
-    pub(crate) fn holds_fork(&self) -> bool {
-        self.fork_file().exists()
-    }
-
-    pub(crate) fn set_holds_fork(&self, holds_fork: bool) {
-        Self::set_flag(&self.fork_file(), holds_fork);
-    }
-
-    /// Whether a warden has been shown such seals, and knew better while the site was up.
-    pub(crate) fn was_shown_fork(&self) -> bool {
-        self.shown_fork_file().exists()
-    }
-
-    pub(crate) fn set_was_shown_fork(&self, was_shown: bool) {
-        Self::set_flag(&self.shown_fork_file(), was_shown);
-    }
-
-    fn shown_fork_file(&self) -> PathBuf {
-        self.warden_dir().join("fork-shown")
-    }
-
-    fn set_flag(file: &Path, is_set: bool) {
-        let noted = match (file.exists(), is_set) {
-            (false, true) => files::write(file, ""),
-            (true, false) => fs::remove_file(file).map_err(Into::into),
-            _ => Ok(()),
-        };
-        noted.unwrap_or_else(|error| warn!("{error:#}"));
-    }
-
-    /// Whether a folder of that history is still here, though a successor has taken over without it.
+    /// Whether a folder of a forked history is still here, though a successor has taken over without it.
     pub fn keeps_lost_history(&self) -> bool {
         let oldest = self.data_numbers().unwrap_or_default().first().copied();
-        self.holds_fork() && oldest.zip(self.incarnation().ok()).is_some_and(|(old, new)| old < new)
-    }
-
-    fn fork_file(&self) -> PathBuf {
-        self.warden_dir().join("forked")
+        self.forked().read().may_be_present()
+            && oldest.zip(self.incarnation().ok()).is_some_and(|(old, new)| old < new)
     }
 
     /// Whether the warden cannot write and flush where the replicas keep their files. A lack of
@@ -259,7 +237,7 @@ impl Folder {
     pub fn genesis(&self) -> Result<Genesis> {
         let path = self.genesis_file();
         ensure!(
-            path.exists(),
+            files::exists(&path)?,
             "{} has not joined a cluster: run `septet site join` first",
             self.0.display()
         );
@@ -270,19 +248,21 @@ impl Folder {
 
     /// The genesis with which a replica has worked here. It is kept apart from the last good
     /// settings, which an administrator may delete in order to force a change through.
-    pub(crate) fn proven_genesis(&self) -> Option<Genesis> {
-        let text = files::read(&self.proven_genesis_file()).ok()?;
-        let (_, line) = text.split_once('\n').filter(|(sum, line)| *sum == checksum(line))?;
-        serde_json::from_str(line).ok()
+    pub(crate) fn proven_genesis(&self) -> Result<Option<Genesis>> {
+        let parse = |text: String| {
+            let (_, line) = text.split_once('\n').filter(|(sum, line)| *sum == checksum(line))?;
+            serde_json::from_str(line).ok()
+        };
+        Ok(self.founded_with().read().known()?.and_then(parse))
     }
 
     pub(crate) fn set_proven_genesis(&self, genesis: &Genesis) -> Result<()> {
         let line = serde_json::to_string(genesis)? + "\n";
-        files::write(&self.proven_genesis_file(), format!("{}\n{line}", checksum(&line)))
+        self.founded_with().try_write(&format!("{}\n{line}", checksum(&line)))
     }
 
-    fn proven_genesis_file(&self) -> PathBuf {
-        self.warden_dir().join("founded-with")
+    fn founded_with(&self) -> Note {
+        self.note("founded-with")
     }
 
     /// Holds the zone's DNSKEY record, from when the site first learned it.
@@ -317,7 +297,7 @@ impl Folder {
             let key = ZoneKey::from_dnskey_text(record).ok().filter(|_| is_sound);
             key.with_context(|| format!("{} is damaged", path.display()))
         };
-        path.exists().then(read).transpose()
+        files::exists(&path)?.then(read).transpose()
     }
 
     pub(crate) fn set_zone_key(&self, cluster: &Cluster, key: ZoneKey) -> Result<()> {
@@ -367,12 +347,12 @@ impl Folder {
                 format!("{} is damaged: run `septet site replace` again", path.display())
             })
         };
-        path.exists().then(read).transpose()
+        files::exists(&path)?.then(read).transpose()
     }
 
     /// Stores a verified roster, and pins the zone key that sealed it unless one is pinned.
     pub fn set_roster(&self, cluster: &Cluster, proof: &RosterProof) -> Result<()> {
-        if !self.zone_key_file().exists() {
+        if !files::exists(&self.zone_key_file())? {
             self.set_zone_key(cluster, proof.summary.charter.key)?;
         }
         files::write(&self.roster_file(), hex::encode(borsh::to_vec(proof)?) + "\n")

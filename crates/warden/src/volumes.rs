@@ -18,7 +18,7 @@ use std::{
     net::IpAddr,
     path::{Path, PathBuf},
 };
-use tracing::{info, warn};
+use tracing::info;
 
 /// The name of the label on the volume.
 const LABEL: &str = "volume-label";
@@ -47,8 +47,9 @@ fn has_label(dir: &Path, mark: &Path) -> bool {
 /// Fails if a volume that the site has had is missing, and its files are too.
 pub fn check(folder: &Folder) -> Result<()> {
     for (dir, mark) in marked_folders(folder) {
+        let noted = || folder.notes().at(mark.clone()).read().known();
         ensure!(
-            is_volume(folder.path(), &dir) || has_label(&dir, &mark) || !files::exists(&mark)?,
+            is_volume(folder.path(), &dir) || has_label(&dir, &mark) || noted()?.is_none(),
             "no volume is mounted at {}: mount it, or if it is gone for good, delete {}",
             dir.display(),
             mark.display()
@@ -81,11 +82,10 @@ pub(crate) fn note(folder: &Folder) {
                 && files::read(&path).is_ok_and(|found| found == label)
                 && is_mounted();
             // A volume that is full or read-only is marked all the same.
-            if is_labelled || !mark.exists() {
-                let label = if is_labelled { &label } else { "" };
-                files::write(&mark, label).unwrap_or_else(|error| warn!("{error:#}"));
-            }
-        } else if has_label(&dir, &mark) && !is_mounted() && fs::remove_file(&mark).is_ok() {
+            let mark = folder.notes().at(mark);
+            if is_labelled { mark.write(&label) } else { mark.set(true) }
+        } else if has_label(&dir, &mark) && !is_mounted() {
+            folder.notes().at(mark).set(false);
             info!("{} holds the files of its volume, which is taken to be given up", dir.display());
         }
     }

@@ -239,6 +239,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 | Order::SendVote(_)
                 | Order::Notice(_)
                 | Order::ConfirmDisk
+                | Order::DistrustClock
                 | Order::PledgeForGood => {}
             }
         }

@@ -32,8 +32,9 @@ impl Survivor {
     pub fn disk_check(&self, may_be_old: bool) -> impl Fn(&Remains) -> Result<Disk> + use<> {
         let (site, witness) = (self.config.id, self.witness().map(|file| (file.recall(), file)));
         let own = files::read_json::<SiteCard>(&self.folder.card_file()).ok();
-        let is_displaced = self.folder.is_displaced();
+        let displaced = self.folder.displaced().read().known();
         move |remains| {
+            let is_displaced = displaced.as_ref().map_err(|error| anyhow!("{error:#}"))?.is_some();
             let roster = remains.version.as_ref().map(|it| &it.state().affairs.roster);
             let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(&own.site_key));
             // The warden's note may come from an old roster, which only the administrator can tell.

@@ -353,6 +353,37 @@ fn a_site_returns_after_a_full_disk_even_under_no_restart() {
     rig.expect_vote_of_first_incarnation();
 }
 
+/// The replica's output is its reports, so the test can make one. A folder in the place of the
+/// note's draft fails each write, as a full disk does.
+#[test]
+fn a_missed_pause_that_cannot_be_noted_binds_the_next_replica_and_is_noted_later() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let _up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
+    let knows = || {
+        let page = format!("curl -s --noproxy '*' {}/status || true", http_of(&machine));
+        let status = serde_json::from_str::<serde_json::Value>(&machine.shell(&page)).ok()?;
+        status["clock"]["has_missed_a_pause"].as_bool()
+    };
+    machine.shell(
+        "cd c/site-1; mkdir missed-pause.new; echo '\"missed-pause\"' > /proc/$(cat replica.pid)/fd/1",
+    );
+    wait_for("the failure", || {
+        machine.read("c/site-1/site.log").contains("missed-pause").then_some(())
+    });
+    machine.succeed("site recover 1 --dir c");
+    assert!(wait_for("its status", knows));
+
+    machine.shell("rmdir c/site-1/missed-pause.new");
+    wait_for("the note", || machine.path("c/site-1/missed-pause").exists().then_some(()));
+    machine.shell("rm c/site-1/missed-pause");
+    machine.succeed("site recover 1 --dir c");
+    assert!(!wait_for("its status", knows));
+}
+
+fn http_of(machine: &Machine) -> std::net::SocketAddr {
+    septet_warden::Config::read(&machine.path("c/site-1/site.toml")).unwrap().http_listen
+}
+
 /// The state of [`up_on_a_disk_of`]'s zone once it is signed, in MB.
 const STATE_MB: usize = 28;
 

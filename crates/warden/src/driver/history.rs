@@ -208,7 +208,7 @@ impl Warden {
         if self.followed.is_none() {
             return self.on_fork();
         }
-        self.folder.set_was_shown_fork(true);
+        self.folder.fork_shown().set(true);
         if number != self.machine.active() {
             warn!("incarnation {number} has found a fork, so a cold candidate looks at the peers");
             self.step(Event::Recover { cold: true });
@@ -217,7 +217,11 @@ impl Warden {
 
     /// Whether no candidate may be cold.
     pub(super) fn may_hold_fork(&self) -> bool {
-        self.holds_fork.unwrap_or_else(|| self.followed.is_none() && self.folder.was_shown_fork())
+        self.holds_fork.unwrap_or_else(|| {
+            // The first may have been unreadable when this warden started.
+            self.folder.forked().read().may_be_present()
+                || self.followed.is_none() && self.folder.fork_shown().read().may_be_present()
+        })
     }
 
     /// Acts on the reports of incarnation `number` that had to wait. False if one still has to.

@@ -73,7 +73,9 @@ impl Warden {
             self.given_up = self.folder.data_numbers().unwrap_or_default();
         }
         self.calls.push((u64::MAX, call));
-        self.set_holds_fork(cold.then_some(false).or(self.holds_fork));
+        if cold {
+            self.set_holds_fork(Some(false));
+        }
         self.step(Event::Recover { cold });
         self.end_what_is_given_up();
         // The machine does not know that a fork has kept its cold candidate warm.
@@ -124,7 +126,7 @@ impl Warden {
     pub(super) fn on_replaced(&mut self) {
         let why =
             "another machine has taken this site's place, or this machine's order was withdrawn";
-        self.folder.set_is_displaced(true);
+        self.folder.displaced().set(true);
         warn!("{why}");
         self.fail_calls(why);
     }

@@ -84,7 +84,7 @@ impl Releases {
             }
             None => {
                 let config = Config::load(folder)?;
-                let genesis = folder.proven_genesis().map_or_else(|| folder.genesis(), Ok)?;
+                let genesis = folder.proven_genesis()?.map_or_else(|| folder.genesis(), Ok)?;
                 let replaced = folder.replaced(&genesis)?;
                 let good = Handout {
                     config,

@@ -96,7 +96,7 @@ impl TokenKey {
     /// `None` if the site has no token.
     pub fn load(folder: &Folder) -> Result<Option<Self>> {
         let path = Self::file(folder);
-        path.exists().then(|| files::read_toml(&path)).transpose()
+        files::exists(&path)?.then(|| files::read_toml(&path)).transpose()
     }
 
     pub fn public(&self) -> [u8; 32] {

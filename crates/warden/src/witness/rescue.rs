@@ -4,29 +4,28 @@
 //! The folder's count rises first, so that no crash leaves it the lower one.
 
 use super::WitnessFile;
-use crate::{Folder, files};
+use crate::{Folder, notes::Note};
 use anyhow::{Result, ensure};
-use std::path::PathBuf;
 
-fn count_file(folder: &Folder) -> PathBuf {
-    folder.warden_dir().join("rescue-steps")
+fn count(folder: &Folder) -> Note {
+    folder.note("rescue-steps")
 }
 
-fn steps_in(folder: &Folder) -> u64 {
-    files::read(&count_file(folder)).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0)
+fn steps_in(folder: &Folder) -> Result<u64> {
+    Ok(count(folder).read().known()?.and_then(|it| it.trim().parse().ok()).unwrap_or(0))
 }
 
 impl WitnessFile {
     /// The site in `folder` has just withdrawn, or has taken a later step.
     pub fn note_rescue_step(&self, folder: &Folder) -> Result<()> {
-        let steps = steps_in(folder) + 1;
-        files::write(&count_file(folder), format!("{steps}\n"))?;
+        let steps = steps_in(folder)? + 1;
+        count(folder).try_write(&format!("{steps}\n"))?;
         self.helper().change(|record| record.rescue_steps = record.rescue_steps.max(steps))
     }
 
     /// Fails if `folder` is from before a step that the site has taken.
     pub fn check_rescue_steps(&self, folder: &Folder) -> Result<()> {
-        self.refuse_if(self.recall().rescue_steps > steps_in(folder), "a step of its rescue")
+        self.refuse_if(self.recall().rescue_steps > steps_in(folder)?, "a step of its rescue")
     }
 
     /// Fails if the site's folder `is_old`, and says that it `lacks` this.
