@@ -111,6 +111,7 @@ pub(super) fn run(options: Options) -> Result<()> {
     }
     let member = septet_replica::secrets::create(&folder.secrets_dir(), FIRST_INCARNATION)?;
     folder.set_incarnation(FIRST_INCARNATION)?;
+    witness.iter().try_for_each(|dir| WitnessFile::note_new(dir, &folder, listen))?;
 
     let config = Config {
         format: None,

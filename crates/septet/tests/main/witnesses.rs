@@ -102,6 +102,51 @@ fn a_site_that_has_its_witness_in_memory_fails_its_check_and_reports_that_and_vo
     assert_eq!(machine.update("c", "r1", "--timeout 60s", script).code, Some(0));
 }
 
+/// Sites 1 to 3 are just a quorum. Site 1 is no trial, and has its folder and its witness on two volumes.
+/// So the folder under the witness is on a third file system.
+#[test]
+fn a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_is_mounted() {
+    let (ports, machine) = (Ports::claim(), Machine::with_env("SEPTET_ALLOW_TMPFS", "1"));
+    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
+    up.stop(nix::sys::signal::SIGTERM);
+    machine.write(
+        "mount.sh",
+        r#"mv c/site-1 site; mkdir c/site-1 volume w
+        mount -t tmpfs none c/site-1; cp -a site/. c/site-1
+        mount -t tmpfs none volume; mv c/witnesses/site-1-* volume; mount --bind volume w
+        sed -i 's/^peer_listen.*/peer_listen = "0.0.0.0"/; s|^witness.*|witness = "../../w"|' \
+            c/site-1/site.toml
+        exec sleep infinity"#,
+    );
+    let namespace =
+        machine.spawn_program("unshare --map-root-user --mount sh -e mount.sh".split(' '));
+    let name = format!("/proc/{}/comm", namespace.pid());
+    wait_for("the mounts", || (machine.read(&name) == "sleep\n").then_some(()));
+    let inside = format!("nsenter -t {} -U -m --wd --preserve-credentials", namespace.pid());
+    let _peers = [2, 3].map(|it| machine.spawn(&format!("site run --dir c/site-{it}")));
+    let run = || machine.spawn_under(&inside, "site run --dir c/site-1");
+    let saves = |name: &str, timeout: &str| {
+        let script = format!("update add {name}.quill. 60 NS ns.example.\nsend\n");
+        machine.update("c", "r1", &format!("--timeout {timeout}"), &script).code == Some(0)
+    };
+    let mut warden = run();
+    assert!(saves("first", "60s"));
+
+    machine.shell(&format!("{inside} umount -l w"));
+    for _ in ["the running warden", "the next one"] {
+        wait_for("the cause", || warden.stderr().contains("is not mounted").then_some(()));
+        assert!(!saves("second", "2s"));
+        warden.stop(nix::sys::signal::SIGTERM);
+        warden = run();
+    }
+    let mut check = machine.spawn_under(&inside, "site check --dir c/site-1");
+    assert!(!check.wait().success() && check.stderr().contains("is not mounted"));
+    assert_eq!(machine.shell("ls w"), "");
+
+    machine.shell(&format!("{inside} mount --bind volume w"));
+    wait_for("an update to be saved", || saves("third", "2s").then_some(()));
+}
+
 fn unpack(commit: &str, members: &str) -> Machine {
     let (machine, archive) = (Machine::new(), format!("fixtures/{commit}/stored.tar.xz"));
     machine.shell(&format!("tar -xf '{}' {members}", repository().join(archive).display()));

@@ -42,9 +42,18 @@ impl WitnessFile {
         peers: IpAddr,
         may_be_paused: bool,
     ) -> Result<()> {
-        let (path, site) = (dir.join("site"), folder.clone());
-        let place = Place { path, site, is_trial: peers.is_loopback() };
+        let place = Place::of_new(dir, folder, peers);
         Self { place, may_be_paused, is_in_this_process: false }.check_fitness()
+    }
+
+    /// Notes the volume of such a witness, which may not be mounted when the site first runs.
+    pub fn note_new(dir: &Path, folder: &Folder, peers: IpAddr) -> Result<()> {
+        let mut helper = Helper::new(Place::of_new(dir, folder, peers), false);
+        if !peers.is_loopback() {
+            helper.ask(&Request::CheckVolume { may_be_paused: false })?;
+            helper.note_seat();
+        }
+        Ok(())
     }
 
     /// For a site that has run without a witness until now. Its active incarnation goes on voting,

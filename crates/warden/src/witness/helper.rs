@@ -9,6 +9,7 @@
 use super::{
     Record,
     place::{Place, Request},
+    seat::{Seat, SeatWatch},
     volume::Mount,
 };
 use crate::{Folder, files, tether};
@@ -44,6 +45,10 @@ pub(super) struct Helper {
     is_thread: bool,
     running: Option<Running>,
     stuck: Vec<Child>,
+    /// What the site's note says, once that has been read. The site's disk may fail later.
+    noted_seat: Option<Option<Seat>>,
+    /// Where the process has last seen the witness.
+    seen_seat: Option<Seat>,
     /// The last record that it has begun to write, whatever came of that.
     pub last_write: Option<Record>,
 }
@@ -58,7 +63,8 @@ struct Running {
 
 impl Helper {
     pub fn new(place: Place, is_thread: bool) -> Self {
-        Self { place, is_thread, running: None, stuck: Vec::new(), last_write: None }
+        let (running, stuck, noted_seat, seen_seat, last_write) = Default::default();
+        Self { place, is_thread, running, stuck, noted_seat, seen_seat, last_write }
     }
 
     /// Fails if the volume does not respond soon.
@@ -71,6 +77,17 @@ impl Helper {
             }
         }
         self.ask_until(request, |_| true)
+    }
+
+    /// To be called after a request that has checked the volume, and succeeded. No later one then takes
+    /// the folder under that volume for the witness.
+    pub fn note_seat(&mut self) {
+        let is_new =
+            |seen: &Seat| self.noted_seat.as_ref().is_some_and(|it| it.as_ref() != Some(seen));
+        if let Some(seat) = self.seen_seat.take().filter(is_new) {
+            self.place.site.witness_seat().write(&seat.text());
+            self.noted_seat = Some(Some(seat));
+        }
     }
 
     /// False if the last request has failed because the process ended, or was given up.
@@ -104,6 +121,9 @@ impl Helper {
         request: &Request,
         gives_up: impl Fn(&Running) -> bool,
     ) -> Result<Option<Record>> {
+        if self.noted_seat.is_none() && self.place.needs_seat(request) {
+            self.noted_seat = Some(Seat::noted_in(&self.place.site.witness_seat())?);
+        }
         let reply = self.reply_to(request, gives_up);
         if let Some(mut running) = self.running.take_if(|_| reply.is_err()) {
             let _ = running.process.as_mut().map(Child::kill);
@@ -126,7 +146,8 @@ impl Helper {
             Some(running) => running,
             none => none.insert(Running::start(&self.place, self.is_thread).context(FAILED)?),
         };
-        running.requests.write_all(&borsh::to_vec(request)?).context(FAILED)?;
+        let noted = self.noted_seat.as_ref().and_then(Option::as_ref);
+        running.requests.write_all(&borsh::to_vec(&(noted, request))?).context(FAILED)?;
         loop {
             match running.next_message(PATIENCE_MS).context(FAILED)? {
                 Some(WRITE_BEGINS) => self.last_write = request.new_record().cloned(),
@@ -138,7 +159,10 @@ impl Helper {
                 ),
             }
         }
-        Reply::deserialize_reader(&mut BufReader::new(&running.replies)).context(FAILED)
+        let (reply, seen) =
+            <_>::deserialize_reader(&mut BufReader::new(&running.replies)).context(FAILED)?;
+        self.seen_seat = seen;
+        Ok(reply)
     }
 }
 
@@ -211,10 +235,12 @@ fn serve(place: &Place, mut input: impl Read, mut output: impl Write) -> Result<
     septet_server::set_thread_urgent(true);
     let mut send = |bytes: &[u8]| output.write_all(bytes).and_then(|()| output.flush());
     send(&[0])?;
-    while let Ok(request) = Request::deserialize_reader(&mut input) {
-        let outcome = place.carry_out(request, || send(&[WRITE_BEGINS]));
+    let mut seat = SeatWatch::default();
+    while let Ok((noted, request)) = <_>::deserialize_reader(&mut input) {
+        seat.noted = noted;
+        let outcome = place.carry_out(request, &mut seat, || send(&[WRITE_BEGINS]));
         let reply: Reply = outcome.map_err(|error| format!("{error:#}"));
-        send(&borsh::to_vec(&(REPLY, reply))?)?;
+        send(&borsh::to_vec(&(REPLY, reply, seat.seen()))?)?;
     }
     Ok(())
 }

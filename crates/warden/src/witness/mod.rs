@@ -19,6 +19,7 @@ mod old_files;
 mod place;
 mod record;
 mod rescue;
+mod seat;
 mod slots;
 #[cfg(test)]
 mod tests;

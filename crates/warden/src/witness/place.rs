@@ -1,11 +1,12 @@
 //! All that is ever done on a witness's volume. Any of it may hang, so only [a helper](super::helper) does it.
 
-use super::{Record, slots, volume};
+use super::{Record, seat::SeatWatch, slots, volume};
 use crate::{Folder, files};
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     fs, io,
+    net::IpAddr,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -44,14 +45,23 @@ impl Request {
 }
 
 impl Place {
+    /// For a site that has no cluster yet, and that its `peers` reach at this address.
+    pub fn of_new(dir: &Path, site: &Folder, peers: IpAddr) -> Self {
+        Self { path: dir.join("site"), site: site.clone(), is_trial: peers.is_loopback() }
+    }
+
     /// Returns what the file held, if the request reads it. A write begins only after `announce`.
     pub fn carry_out(
         &self,
         request: Request,
+        seat: &mut SeatWatch,
         announce: impl FnOnce() -> io::Result<()>,
     ) -> Result<Option<Record>> {
         if let Request::Check | Request::Update { .. } = request {
             self.check_place()?;
+        }
+        if self.needs_seat(&request) {
+            self.check_seat(seat)?;
         }
         match request {
             Request::Check => {
@@ -66,6 +76,22 @@ impl Place {
             }
         }
         Ok(None)
+    }
+
+    /// Whether `request` fails on the folder under the volume. Even that can show a disk to be old.
+    pub fn needs_seat(&self, request: &Request) -> bool {
+        !self.is_trial && !matches!(request, Request::Exchange { new: None, .. })
+    }
+
+    fn check_seat(&self, seat: &mut SeatWatch) -> Result<()> {
+        ensure!(
+            !seat.is_volume_away(&volume::nearest(self.dir())),
+            "the volume of the witness {} is not mounted: mount it or an empty one. If no snapshot \
+             holds what is there now, delete {} and restart the warden",
+            self.dir().display(),
+            self.site.witness_seat().path().display()
+        );
+        Ok(())
     }
 
     pub fn dir(&self) -> &Path {

@@ -178,6 +178,8 @@ pub(super) struct Mount {
     pub id: u64,
     /// The file system's major and minor number.
     pub device: String,
+    /// The folder of that file system that is mounted, and where.
+    pub root: PathBuf,
     pub place: PathBuf,
     kind: String,
     source: String,
@@ -190,15 +192,16 @@ impl Mount {
         String::from_utf8_lossy(&table).lines().filter_map(Self::parse).collect()
     }
 
-    fn parse(line: &str) -> Option<Self> {
+    pub fn parse(line: &str) -> Option<Self> {
         let fields =
             |part: &str| Vec::from_iter(part.split(' ').map(|it| it.replace(r"\040", " ")));
         let (mount, file_system) = line.split_once(" - ")?;
-        let [id, _, device, _, place, ..] = &fields(mount)[..] else { return None };
+        let [id, _, device, root, place, ..] = &fields(mount)[..] else { return None };
         let [kind, source, options] = fields(file_system).try_into().ok()?;
         Some(Self {
             id: id.parse().ok()?,
             device: device.clone(),
+            root: root.into(),
             place: place.into(),
             kind,
             source,
@@ -206,8 +209,13 @@ impl Mount {
         })
     }
 
+    /// The number of the one that holds `path`.
+    pub fn id_of(path: &Path) -> Option<u64> {
+        Some(statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?.stx_mnt_id)
+    }
+
     fn of<'a>(path: &Path, all: &'a [Self]) -> Option<&'a Self> {
-        let id = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?.stx_mnt_id;
+        let id = Self::id_of(path)?;
         all.iter().find(|it| it.id == id)
     }
 }

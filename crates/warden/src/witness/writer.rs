@@ -81,6 +81,9 @@ impl Writer {
                 Err(_) => return Err(error),
             },
         };
+        if outcome.is_ok() {
+            self.helper.note_seat();
+        }
         let mut state = witness.state();
         if found != self.known {
             self.take_in(found, &mut state);
