@@ -47,7 +47,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
 
     let mut warnings = crate::volumes::in_memory(folder);
     warnings.extend(token_warnings);
-    warnings.extend(check_witness(WitnessFile::of(folder, config, &handout.cluster()?))?);
+    warnings.extend(check_witness(WitnessFile::of(folder, config, &handout.cluster()?)?)?);
     warnings.extend(folder.strays());
     config.clock(folder, &genesis.sites).check()?;
     let card = handout.card().expect("its key is on one");

@@ -87,6 +87,18 @@ impl Folder {
         self.0.join("card.json")
     }
 
+    /// The public half of this machine's site key. Three files have it, and any of them may be lost.
+    pub fn public_key(&self) -> Result<[u8; 32]> {
+        let own = crate::SiteKey::load(self).map(|key| key.public());
+        let good = crate::Handout::last_good(self).unwrap_or_default();
+        let proven = good.and_then(|it| Some(it.card()?.site_key));
+        let on_card = files::read_json::<SiteCard>(&self.card_file()).map(|it| it.site_key);
+        match (own, proven) {
+            (Ok(own), Some(proven)) if own == proven => Ok(own),
+            (own, proven) => on_card.or_else(|error| proven.or(own.ok()).ok_or(error)),
+        }
+    }
+
     /// Present once the site has joined a cluster.
     pub fn genesis_file(&self) -> PathBuf {
         self.0.join("genesis.json")
@@ -367,7 +379,10 @@ impl Folder {
             return Ok(Vec::new());
         };
         if let Some(pending) = pending
-            && files::read_json::<SiteCard>(&self.card_file()).is_ok_and(|own| own == pending.card)
+            && match files::read_json::<SiteCard>(&self.card_file()) {
+                Ok(own) => own == pending.card,
+                Err(_) => self.public_key().is_ok_and(|own| own == pending.card.site_key),
+            }
         {
             let index = usize::from(pending.card.id) - 1;
             sites[index] = pending.card;

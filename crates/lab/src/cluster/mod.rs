@@ -289,7 +289,7 @@ impl Cluster {
     fn witness(&self, site: Site) -> Option<(WitnessFile, Folder)> {
         let folder = Folder::open(self.site_dir(site)).ok()?;
         let config = septet_warden::Config::load_or_last_good(&folder).ok()?;
-        let file = WitnessFile::of(&folder, &config, &folder.cluster().ok()?)?;
+        let file = WitnessFile::of(&folder, &config, &folder.cluster().ok()?).ok()??;
         Some((file.in_this_process(), folder))
     }
 

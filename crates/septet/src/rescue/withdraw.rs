@@ -185,7 +185,7 @@ fn store_testimony(survivor: &Survivor, losses: &Losses) -> Result<()> {
 /// Without `losses` it only reads the folder, for a [salvage](super::salvage).
 pub fn examine(dir: &Path, losses: Option<&Losses>) -> Result<()> {
     let survivor = Survivor::before_withdrawal(dir)?;
-    let check_disk = losses.map(|it| survivor.disk_check(it.old_disk));
+    let check_disk = losses.map(|it| survivor.disk_check(it.old_disk)).transpose()?;
     let Survivor { folder, config, cluster } = survivor;
     let (has_withdrawn, strays) = (folder.has_withdrawn()?, folder.stray_numbers());
     become_owner(&folder)?;

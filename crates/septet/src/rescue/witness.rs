@@ -3,40 +3,40 @@
 use super::{completeness::Disk, survivor::Survivor};
 use crate::process::note;
 use anyhow::{Result, anyhow, ensure};
-use septet_ledger::{Member, SealedPauses, Site, SiteCard, Tenure, Watermark};
+use septet_ledger::{Member, SealedPauses, Site, Tenure, Watermark};
 use septet_replica::remains::Remains;
-use septet_warden::{
-    files,
-    witness::{Record, WitnessFile},
-};
+use septet_warden::witness::{Record, WitnessFile};
 
 impl Survivor {
-    fn witness(&self) -> Option<WitnessFile> {
+    fn witness(&self) -> Result<Option<WitnessFile>> {
         WitnessFile::of(&self.folder, &self.config, &self.cluster)
     }
 
     /// Fails if the folder is from before a step of the rescue.
     pub fn check_steps(&self) -> Result<()> {
-        self.witness().map_or(Ok(()), |witness| witness.check_rescue_steps(&self.folder))
+        self.witness()?.map_or(Ok(()), |witness| witness.check_rescue_steps(&self.folder))
     }
 
     /// Makes all earlier copies of the folder fail that check. A witness that is away stops no rescue.
     pub fn note_step(&self) {
-        if let Some(Err(error)) = self.witness().map(|it| it.note_rescue_step(&self.folder)) {
+        let note_at = |it: WitnessFile| it.note_rescue_step(&self.folder);
+        if let Err(error) = self.witness().and_then(|it| it.map_or(Ok(()), note_at)) {
             note(format_args!("warning: {error:#}"));
         }
     }
 
     /// Reads the witness, for a process that is about to enter its sandbox. The result fails for a disk
     /// that was replaced, or is old, unless it `may_be_old`: the site's own folder may still exist.
-    pub fn disk_check(&self, may_be_old: bool) -> impl Fn(&Remains) -> Result<Disk> + use<> {
-        let (site, witness) = (self.config.id, self.witness().map(|file| (file.recall(), file)));
-        let own = files::read_json::<SiteCard>(&self.folder.card_file()).ok();
-        let displaced = self.folder.displaced().read().known();
-        move |remains| {
-            let is_displaced = displaced.as_ref().map_err(|error| anyhow!("{error:#}"))?.is_some();
+    pub fn disk_check(
+        &self,
+        may_be_old: bool,
+    ) -> Result<impl Fn(&Remains) -> Result<Disk> + use<>> {
+        let (site, witness) = (self.config.id, self.witness()?.map(|file| (file.recall(), file)));
+        let own = self.folder.public_key().ok();
+        let is_displaced = self.folder.displaced().read().known()?.is_some();
+        Ok(move |remains: &Remains| {
             let roster = remains.version.as_ref().map(|it| &it.state().affairs.roster);
-            let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(&own.site_key));
+            let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(own));
             // The warden's note may come from an old roster, which only the administrator can tell.
             ensure!(
                 (may_be_old || !is_displaced) && tenure != Some(Tenure::Absent),
@@ -62,7 +62,7 @@ impl Survivor {
             )
             .map_err(|why| anyhow!("{why}. If too few others are left, add --old-disk"))?;
             Ok(unless_lacking(disk))
-        }
+        })
     }
 }
 

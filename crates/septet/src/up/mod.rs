@@ -217,7 +217,7 @@ fn configure(
         if lacks_witness {
             // All sites get theirs at once, so none could be recovered.
             let cluster = septet_ledger::Cluster::new(genesis.clone())?;
-            let witness = septet_warden::witness::WitnessFile::of(&folder, &config, &cluster);
+            let witness = septet_warden::witness::WitnessFile::of(&folder, &config, &cluster)?;
             witness.map_or(Ok(()), |it| it.adopt(&folder))?;
         }
         config.save(&folder)?;

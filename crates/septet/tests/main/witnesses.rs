@@ -147,6 +147,34 @@ fn a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_
     wait_for("an update to be saved", || saves("third", "2s").then_some(()));
 }
 
+#[test]
+fn a_site_finds_its_witness_without_its_card_or_its_key_and_otherwise_names_the_card() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
+    let settings = machine.path("c/site-1/warden/last-good-settings");
+    wait_for("its last good settings", || settings.exists().then_some(()));
+    up.stop(nix::sys::signal::SIGTERM);
+    let path_after = |script: &str| {
+        machine.shell(&format!("rm -rf c/copy; cp -a c/site-1 c/copy; cd c/copy; {script}"));
+        let folder = Folder::open(machine.path("c/copy")).unwrap();
+        let (config, cluster) = (Config::load(&folder).unwrap(), folder.cluster().unwrap());
+        WitnessFile::of(&folder, &config, &cluster).map(|it| it.unwrap().path().to_owned())
+    };
+    let path = path_after("true").unwrap();
+    assert!(path.exists());
+    for script in [
+        "rm card.json",
+        "cp ../site-2/card.json .",
+        "rm card.json warden/last-good-settings",
+        "rm card.json; cp ../site-2/warden/site.key warden",
+        "rm warden/site.key warden/last-good-settings",
+    ] {
+        assert_eq!(path_after(script).unwrap(), path, "{script}");
+    }
+    let refusal = path_after("rm card.json warden/site.key warden/last-good-settings").unwrap_err();
+    assert!(refusal.to_string().contains("card.json"), "{refusal}");
+}
+
 fn unpack(commit: &str, members: &str) -> Machine {
     let (machine, archive) = (Machine::new(), format!("fixtures/{commit}/stored.tar.xz"));
     machine.shell(&format!("tar -xf '{}' {members}", repository().join(archive).display()));
@@ -158,7 +186,7 @@ fn unpack(commit: &str, members: &str) -> Machine {
 fn convert(machine: &Machine, dir: &str) -> Watermark {
     let folder = Folder::open(machine.path(dir)).unwrap();
     let (config, cluster) = (Config::load(&folder).unwrap(), folder.cluster().unwrap());
-    let file = WitnessFile::of(&folder, &config, &cluster).unwrap().in_this_process();
+    let file = WitnessFile::of(&folder, &config, &cluster).unwrap().unwrap().in_this_process();
     let stored = file.recall();
     let _warden = machine.spawn(&format!("site run --stopped --dir {dir}"));
     let second = file.path().with_added_extension("slots");

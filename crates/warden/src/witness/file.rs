@@ -5,9 +5,9 @@ use super::{
     helper::Helper,
     place::{Place, Request},
 };
-use crate::{Config, Folder, files};
+use crate::{Config, Folder};
 use anyhow::Result;
-use septet_ledger::{Cluster, SiteCard};
+use septet_ledger::Cluster;
 use sha2::{Digest, Sha256};
 use std::{net::IpAddr, path::Path};
 use tracing::warn;
@@ -22,16 +22,17 @@ pub struct WitnessFile {
 
 impl WitnessFile {
     /// That of the site in `folder`, if it has one.
-    pub fn of(folder: &Folder, config: &Config, cluster: &Cluster) -> Option<Self> {
-        let dir = folder.path().join(config.witness.as_ref()?);
+    pub fn of(folder: &Folder, config: &Config, cluster: &Cluster) -> Result<Option<Self>> {
+        let Some(dir) = config.witness.as_ref().map(|it| folder.path().join(it)) else {
+            return Ok(None);
+        };
         // A machine that replaces the site may be given the same volume, and counts from 1 again.
-        let site_key = files::read_json::<SiteCard>(&folder.card_file()).map(|it| it.site_key);
-        let owner = Sha256::digest([cluster.id, site_key.unwrap_or_default()].concat());
+        let owner = Sha256::digest([cluster.id, folder.public_key()?].concat());
         let path = dir.join(format!("site-{}-{}", config.id, hex::encode(&owner[..8])));
         let place =
             Place { path, site: folder.clone(), is_trial: config.peer_listen.is_loopback() };
         let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
-        Some(Self { place, may_be_paused, is_in_this_process: false })
+        Ok(Some(Self { place, may_be_paused, is_in_this_process: false }))
     }
 
     /// Fails if a witness in `dir` could not vouch for a site in `folder` that is yet to run, and

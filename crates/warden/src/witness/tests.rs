@@ -5,11 +5,19 @@ use sha2::{Digest, Sha256};
 use std::{
     fs,
     os::unix::fs::MetadataExt,
-    sync::mpsc::{Receiver, channel},
+    sync::{
+        LazyLock,
+        mpsc::{Receiver, channel},
+    },
 };
 
 /// A cluster, and the genuine watermark of a replica that has voted in view 9.
 fn founded() -> (Arc<Cluster>, Watermark) {
+    static FOUNDED: LazyLock<(Arc<Cluster>, Watermark)> = LazyLock::new(found);
+    FOUNDED.clone()
+}
+
+fn found() -> (Arc<Cluster>, Watermark) {
     let mut log = Log::new(1, 1);
     log.make_key();
     log.append(|block| block.sign_more = true);
@@ -33,12 +41,15 @@ pub(super) fn site_with_witness(
     host: &str,
 ) -> (tempfile::TempDir, WitnessFile, Record) {
     let (dir, (cluster, watermark)) = (tempfile::tempdir().unwrap(), founded());
-    ["site/data", "witness"].iter().for_each(|it| fs::create_dir_all(dir.path().join(it)).unwrap());
+    for folder in ["site/data", "site/warden", "witness"] {
+        fs::create_dir_all(dir.path().join(folder)).unwrap();
+    }
+    fs::write(dir.path().join("site/warden/site.key"), [1; 32]).unwrap();
     let rest = "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'";
     let config: Config =
         toml::from_str(&format!("{rest}\npeer_listen = '{host}'\nwitness = '{place}'")).unwrap();
     let file = WitnessFile::of(&Folder::new(dir.path().join("site")), &config, &cluster).unwrap();
-    let file = file.in_this_process();
+    let file = file.unwrap().in_this_process();
     let mut record = Record::default();
     record.note(1, watermark);
     file.write(&record).unwrap();
@@ -295,7 +306,6 @@ fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
     let (dir, file, _) = site_with_witness("../witness", "127.0.0.1");
     let folder = Folder::new(dir.path().join("site"));
     let count = folder.warden_dir().join("rescue-steps");
-    fs::create_dir(folder.warden_dir()).unwrap();
     file.note_rescue_step(&folder).unwrap();
     let snapshot = fs::read(&count).unwrap();
     file.note_rescue_step(&folder).unwrap();
