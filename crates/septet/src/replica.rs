@@ -60,6 +60,9 @@ pub struct Options {
     /// The site names a witness, which has shown no record of this incarnation
     #[arg(long)]
     pub unwitnessed: bool,
+    /// No record of this incarnation has been written to the site's witness yet
+    #[arg(long)]
+    pub witness_unwritten: bool,
     /// The site's administrator has confirmed its disk since this incarnation's last lease
     #[arg(long)]
     pub witness_waived: bool,
@@ -153,6 +156,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         witness: Recalled {
             watermark: options.watermark.as_deref().map(parse_watermark).transpose()?,
             is_unknown: options.unwitnessed,
+            is_unwritten: options.witness_unwritten,
             is_waived: options.witness_waived,
         },
         conduct,

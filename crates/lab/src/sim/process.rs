@@ -172,6 +172,7 @@ impl Process {
         replica.expect_witness(septet_replica::Recalled {
             watermark: watermark.cloned(),
             is_unknown: witness.lacks(incarnation.number),
+            is_unwritten: witness.has_yet_to_write(incarnation.number),
             is_waived: witness.lock().is_waived,
         });
         life.sync_all(&data)?;

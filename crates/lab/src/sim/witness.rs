@@ -45,6 +45,11 @@ impl Witness {
         file.is_some() && !record.knows(number)
     }
 
+    /// Whether the site has a file, and that has no record of incarnation `number`.
+    pub fn has_yet_to_write(&self, number: u64) -> bool {
+        self.lock().file.as_ref().is_some_and(|file| !file.knows(number))
+    }
+
     pub fn lock(&self) -> impl DerefMut<Target = State> {
         self.0.lock()
     }

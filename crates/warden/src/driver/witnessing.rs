@@ -36,6 +36,7 @@ impl Warden {
         command.args(watermark.map(|it| format!("--watermark={}", hex::encode(it))));
         command
             .args((self.witness.is_on_disk() && !record.knows(number)).then_some("--unwitnessed"));
+        command.args(self.witness.has_yet_to_write(number).then_some("--witness-unwritten"));
         command.args((self.waived == Some(number)).then_some("--witness-waived"));
         Ok(())
     }

@@ -55,6 +55,8 @@ pub(crate) struct Witness(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     record: Record,
+    /// The record that the file had at the start, or was last flushed with.
+    flushed: Record,
     /// The file has shown more than the replicas were checked against.
     has_news: bool,
     failure: Option<String>,
@@ -140,6 +142,11 @@ impl Witness {
 
     pub fn is_on_disk(&self) -> bool {
         self.state().writer.is_some()
+    }
+
+    /// Whether a reboot now would leave a witness that does not know incarnation `number`.
+    pub fn has_yet_to_write(&self, number: u64) -> bool {
+        self.is_on_disk() && !self.state().flushed.knows(number)
     }
 
     /// Reads or changes the record. This never waits for a disk.

@@ -344,6 +344,21 @@ fn a_vote_waits_for_as_long_as_the_volume_is_away() {
     assert!(!witness.take_news());
 }
 
+#[test]
+fn an_incarnation_that_is_heard_while_the_volume_is_away_is_yet_to_be_written() {
+    let (dir, file, record) = site_with_witness("../witness", "127.0.0.1");
+    let witness = Witness::start(Some(file));
+    let [volume, aside] = ["witness", "aside"].map(|name| dir.path().join(name));
+    fs::rename(&volume, &aside).unwrap();
+    wait_for_attempt(&witness);
+    witness.listener(2).0(1, report_of(&record, (0, 0)));
+    wait_for_attempt(&witness);
+    assert!(record_of(&witness).knows(2));
+    assert_eq!([1, 2].map(|it| witness.has_yet_to_write(it)), [false, true]);
+    fs::rename(aside, volume).unwrap();
+    wait_until(|| !witness.has_yet_to_write(2));
+}
+
 /// Bug 784. The file has two more votes of the same view than the warden remembers.
 #[test]
 fn a_machine_that_is_restored_with_its_memory_sends_no_vote() {

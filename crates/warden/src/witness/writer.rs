@@ -42,7 +42,7 @@ impl Writer {
         }
         let flaw = flaw.map(|error| format!("{error:#}"));
         let writer = Self { helper, known, is_flushed: false, fitness, is_judged: false };
-        (writer, State { record, flaw, ..State::default() })
+        (writer, State { flushed: record.clone(), record, flaw, ..State::default() })
     }
 
     /// Reads the file once, and writes it if it lacks anything.
@@ -88,6 +88,9 @@ impl Writer {
         if found != self.known {
             self.take_in(found, &mut state);
         } else if outcome.is_ok() {
+            if writes {
+                state.flushed.clone_from(&record);
+            }
             (self.known, self.is_flushed) = (Some(record), writes || was_flushed);
             for voter in state.voters.values_mut() {
                 votes.get(&voter.run).inspect(|vote| voter.let_send(**vote));

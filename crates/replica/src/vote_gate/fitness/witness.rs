@@ -49,6 +49,8 @@ pub struct Recalled {
     pub watermark: Option<Watermark>,
     /// The site names a witness on disk, which has shown no record of this incarnation.
     pub is_unknown: bool,
+    /// Only the warden's memory has a record of it so far, if anything has.
+    pub is_unwritten: bool,
     /// An earlier run was told to [confirm its disk](VoteGate::confirm_disk), and has had no lease since.
     pub is_waived: bool,
 }
@@ -60,6 +62,8 @@ enum Known {
     Yes,
     /// It has none, and gets one before the first vote.
     NotYet,
+    /// Only its warden remembers one, which is written before the first vote.
+    InMemory,
     /// It has none, though the disk has votes.
     Never,
 }
@@ -185,9 +189,13 @@ impl Witnessed {
 impl VoteGate {
     /// Tells it, before it runs, what its warden has `recalled`, and that that answers each [`Report::Vote`].
     pub fn expect_witness(&self, recalled: Recalled) {
-        let Recalled { watermark, is_unknown, is_waived } = recalled;
+        let Recalled { watermark, is_unknown, is_unwritten, is_waived } = recalled;
         watermark.into_iter().for_each(|it| self.note_watermark(it));
-        self.witnessed.known.set(if is_unknown { Known::NotYet } else { Known::Yes });
+        self.witnessed.known.set(match (is_unknown, is_unwritten) {
+            (true, _) => Known::NotYet,
+            (false, true) => Known::InMemory,
+            (false, false) => Known::Yes,
+        });
         self.witnessed.votes.update(|votes| (votes.must_wait, votes.is_waived) = (true, is_waived));
     }
 
@@ -203,7 +211,7 @@ impl VoteGate {
     /// one before the first vote is flushed, so that no crash leaves votes beside an empty witness.
     pub(in crate::vote_gate) async fn known_to_witness(&self) {
         self.witnessed.known.until(|known| *known != Known::Never).await;
-        if self.witnessed.known.get() == Known::NotYet {
+        if self.witnessed.known.get() != Known::Yes {
             self.wait_for_witness(JournalPlace::default()).await;
         }
     }
@@ -491,6 +499,17 @@ mod tests {
                 _ = vote => {},
             }
         });
+    }
+
+    /// A power cut would otherwise leave its votes beside a witness that does not know it.
+    #[test]
+    fn nothing_is_voted_while_only_the_wardens_memory_knows_the_incarnation() {
+        let crate::Replica { gate, .. } = crate::Replica::for_test(0);
+        gate.expect_witness(Recalled { is_unwritten: true, ..Recalled::default() });
+        let mut known = Box::pin(gate.known_to_witness());
+        assert!((&mut known).now_or_never().is_none());
+        gate.send_vote(1);
+        assert!(known.now_or_never().is_some());
     }
 
     #[test]
