@@ -1,6 +1,6 @@
 //! What `site init` makes of a timekeeper, and of the settings of a machine that it replaces.
 
-use crate::harness::Machine;
+use crate::harness::{Machine, Ports, dig, wait_for};
 use septet_warden::Config;
 
 fn init(machine: &Machine, options: &str) -> (bool, String) {
@@ -56,4 +56,33 @@ mirrors = {{ listen = '192.0.2.1:5330' }}"
     assert_eq!((config.timekeeper, config.never_paused), (Some(timekeeper), None));
     assert_eq!((config.stop_first, config.dns.nsid.as_deref()), (true, Some("kept")));
     assert_eq!(config.dns_listen, ["127.0.0.1:53", "127.0.0.53:53"].map(|it| it.parse().unwrap()));
+}
+
+/// Site 1 was killed as a recovery began, and site 2 has lost its identity.
+#[test]
+fn new_settings_are_not_blamed_for_a_folder_that_cannot_run() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
+    let is_proven =
+        |site| machine.path(format!("c/site-{site}/warden/last-good-settings")).exists();
+    wait_for("their last good settings", || (is_proven(1) && is_proven(2)).then_some(()));
+    up.stop(nix::sys::signal::SIGTERM);
+    let _sound = [3, 4].map(|site| machine.spawn(&format!("site run --dir c/site-{site}")));
+    let harms = [(1, "mkdir -m 700 secrets/2 data/2"), (2, "rm secrets/1/identity")];
+    let wardens = harms.map(|(site, harm)| {
+        machine.shell(&format!("cd c/site-{site}; {harm}"));
+        let folder = septet_warden::Folder::new(machine.path(format!("c/site-{site}")));
+        let mut config = Config::load(&folder).unwrap();
+        config.dns.nsid = Some("renamed".into());
+        config.save(&folder).unwrap();
+        (site, machine.spawn(&format!("site run --dir c/site-{site}")))
+    });
+    for (site, warden) in &wardens {
+        wait_for("a successor on the new settings", || {
+            let log = warden.stderr();
+            assert!(!log.contains("settings-rejected"), "{log}");
+            let reply = dig("127.0.0.1", ports.base + site, "+nsid quill. SOA");
+            (log.contains("recovery: handed over") && reply.contains("renamed")).then_some(())
+        });
+    }
 }

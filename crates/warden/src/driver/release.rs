@@ -159,6 +159,10 @@ impl Releases {
         self.trial.as_ref().is_some_and(|trial| Arc::ptr_eq(trial, release))
     }
 
+    pub fn has_proven_binary(&self, release: &Release) -> bool {
+        Arc::ptr_eq(&release.binary, &self.proven.binary)
+    }
+
     pub fn problems(&self) -> impl Iterator<Item = Problem> {
         let rejected = self.rejected.iter().map(|(_, problem)| problem);
         let repaired = self.repaired.iter().filter(|(at, _)| at.elapsed() < REPAIR_SHOWN);
@@ -369,7 +373,7 @@ impl Releases {
                 return true;
             }
         }
-        let kind = match Arc::ptr_eq(&trial.binary, &self.proven.binary) {
+        let kind = match self.has_proven_binary(&trial) {
             true => ProblemKind::SettingsRejected,
             false => ProblemKind::ReleaseRejected,
         };
@@ -381,7 +385,7 @@ impl Releases {
 
     /// A process on `release` has reported to this warden.
     pub fn note_start(&mut self, release: &Release) {
-        self.has_started |= Arc::ptr_eq(&release.binary, &self.proven.binary);
+        self.has_started |= self.has_proven_binary(release);
     }
 
     /// A process on `release` has failed before its first report. If the warden was upgraded before

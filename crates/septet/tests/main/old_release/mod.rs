@@ -55,10 +55,7 @@ fn resume(machine: &Machine) -> Running {
     wait_for("the live level, and no other warning than that of a rollover", || {
         let status = status(machine, "");
         eprintln!("advice: {}", status["advice"]);
-        let is_settled = status["advice"]
-            .as_array()?
-            .iter()
-            .all(|it| is_of_rollover(machine, it) || is_of_empty_candidate(machine, it));
+        let is_settled = status["advice"].as_array()?.iter().all(|it| is_of_rollover(machine, it));
         (is_settled && status["level"] == Level::NEWEST.0).then_some(())
     });
     up
@@ -68,13 +65,6 @@ fn resume(machine: &Machine) -> Running {
 fn is_of_rollover(machine: &Machine, advice: &Value) -> bool {
     let says = |words| advice.as_str().unwrap().contains(words);
     !machine.path("exports/odd.zone").exists() && (says("retire-key") || says("be given the DS"))
-}
-
-/// `up` may give the sites other settings than the fixture's machine had. If the first replica under them
-/// is a candidate that was killed before it had secrets, the warden blames the settings, as 0.2.0 does.
-fn is_of_empty_candidate(machine: &Machine, advice: &Value) -> bool {
-    machine.path("recovering.unsealed").exists()
-        && advice.as_str().unwrap().starts_with("Site 1 runs on its last good settings")
 }
 
 fn status(machine: &Machine, options: &str) -> Value {
