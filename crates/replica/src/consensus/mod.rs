@@ -106,10 +106,7 @@ impl<E: Runtime> Consensus<E> {
             muxer.start();
             handle
         });
-        select! {
-            _ = self.gate.opened() => {},
-            _ = self.follow_to_rejoin() => {},
-        }
+        self.follow_until_gate_opens(&mut muxes).await?;
 
         self.health.note_started();
         let health = self.health.clone();
@@ -136,7 +133,8 @@ impl<E: Runtime> Consensus<E> {
                     engines.insert(epoch, (engine, alarm, sections));
                 } else {
                     self.mempool.begin_term(None);
-                    self.observe(&progress, &affairs, channels);
+                    let observer = self.observer(&progress, &affairs, channels);
+                    self.ctx.child("observing").spawn(|_| observer);
                 }
             }
             // An engine takes a moment to end, and may yet find its journal gone. So its alarm
@@ -175,6 +173,28 @@ impl<E: Runtime> Consensus<E> {
         }
     }
 
+    /// A replica that waits for a late witness follows the log meanwhile. Otherwise its warden could
+    /// delete no predecessor's data, and each recovery would leave a copy of the zone behind.
+    async fn follow_until_gate_opens(
+        &self,
+        muxes: &mut [MuxHandle<Sending>; 3],
+    ) -> anyhow::Result<()> {
+        let mut opened = std::pin::pin!(self.gate.opened());
+        select! {
+            _ = &mut opened => return Ok(()),
+            _ = self.follow_to_rejoin() => {},
+            _ = self.gate.closed_by_late_witness() => {},
+        }
+        loop {
+            let Head { progress, affairs, .. } = self.chain.head.get();
+            let channels = open(muxes, progress.epoch).await?;
+            select! {
+                _ = &mut opened => return Ok(()),
+                _ = self.observer(&progress, &affairs, channels) => {},
+            }
+        }
+    }
+
     /// Takes a replica that waits to rejoin into its peers' epoch, which may have no seal. Never ends.
     async fn follow_to_rejoin(&self) {
         loop {
@@ -198,18 +218,24 @@ impl<E: Runtime> Consensus<E> {
     }
 
     /// Follows the epoch of `progress` without a vote, until it has ended.
-    fn observe(&self, progress: &Progress, affairs: &Affairs, channels: EpochChannels) {
+    fn observer(
+        &self,
+        progress: &Progress,
+        affairs: &Affairs,
+        channels: EpochChannels,
+    ) -> impl Future<Output = ()> + use<E> {
         let (epoch, [votes, proofs, _]) = (progress.epoch, channels);
         let (head, blocks) = (self.chain.head.clone(), self.blocks.clone());
         let finalizations = self.finalizations.clone();
         let likely = self.node.timing.fences_early().then(|| self.likely.clone());
         let scheme = Scheme::verifier(&progress.anchor, &affairs.roster);
-        self.ctx.child("observer").spawn(move |ctx| async move {
+        let ctx = self.ctx.child("observer");
+        async move {
             select! {
                 _ = Observer::new(ctx, scheme, epoch).run(votes.1, proofs.1, (&blocks, &finalizations), likely.as_deref()) => {},
                 _ = head.until(|head| head.progress.epoch > epoch) => {},
             }
-        });
+        }
     }
 
     /// What this incarnation votes with in `epoch`, if it votes there.

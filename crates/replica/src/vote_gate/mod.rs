@@ -117,9 +117,13 @@ impl VoteGate {
 
     /// Rule: a replica catches up with the peers in reach, and has its disk checked, before it votes.
     pub async fn opened(&self) {
+        self.checked().await;
+        self.known_to_witness().await;
+    }
+
+    async fn checked(&self) {
         self.chain.caught_up.until(|caught_up| *caught_up).await;
         self.may_vote.until(|may_vote| *may_vote).await;
-        self.known_to_witness().await;
     }
 
     /// See [`Rejoining::view_in`].

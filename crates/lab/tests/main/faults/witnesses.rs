@@ -178,6 +178,26 @@ fn a_witness_that_takes_no_writes_stops_only_its_sites_votes_and_they_resume_una
     add(&cluster, "later.quill.");
 }
 
+#[test]
+fn recoveries_beside_a_witness_that_is_away_leave_no_data_behind() {
+    let cluster = small_cluster().sites(4).start();
+    add(&cluster, "earlier.quill.");
+    let block = "f=$(ls -d ../witnesses/site-1-* | head -1); until mkdir $f; do rm -f $f; done";
+    shell(&cluster, 1, block);
+    for number in 1..=2 {
+        let mut recover = cluster.site_command("recover", 1);
+        let _request = crate::operators::Running(recover.spawn().unwrap());
+        let old = cluster.site_dir(1).join(format!("data/{number}"));
+        wait_until("the old data is deleted", || !old.exists());
+    }
+    add(&cluster, SAVED);
+    wait_until("it follows the zone without a vote", || has(&cluster, 1, SAVED));
+
+    cluster.stop(4);
+    shell(&cluster, 1, "rmdir ../witnesses/site-1-*/");
+    add(&cluster, "later.quill.");
+}
+
 /// The file of the witness of `site`.
 fn witness_of(cluster: &Cluster, site: Site) -> PathBuf {
     let files = fs::read_dir(cluster.dir().join("witnesses")).unwrap().flatten();

@@ -84,6 +84,8 @@ pub struct Witnessed {
     /// The warden is to get a [`Report::Leased`].
     owes_lease_report: Mutex<bool>,
     votes: Watched<Votes>,
+    /// It was late at the last report.
+    is_late: Watched<bool>,
     /// How many pledges have begun to wait for a read, and how many of those have had it.
     rereads: Watched<(u64, u64)>,
 }
@@ -214,6 +216,13 @@ impl VoteGate {
         if self.witnessed.known.get() != Known::Yes {
             self.wait_for_witness(JournalPlace::default()).await;
         }
+    }
+
+    /// Returns when the replica waits for nothing but its witness, and that is late.
+    pub async fn closed_by_late_witness(&self) {
+        self.checked().await;
+        self.witnessed.known.until(|known| *known != Known::Never).await;
+        self.witnessed.is_late.until(|is_late| *is_late).await;
     }
 
     /// Why the witness keeps this replica from voting, if it does. One that is away may yet show a record.
@@ -392,6 +401,9 @@ impl VoteGate {
             }
             // The count comes first, so that the watermark has all those votes.
             seen = votes.get();
+            if self.is_witness_late() != self.witnessed.is_late.get() {
+                self.witnessed.is_late.update(|is_late| *is_late = !*is_late);
+            }
             let is_repeat = interval % REPEAT_INTERVALS == 0;
             if is_repeat && std::mem::take(&mut *self.witnessed.owes_lease_report.lock()) {
                 report(Report::Leased);
