@@ -16,7 +16,7 @@
 | The marks of volumes, `witness-volume` | The volume counts as away |
 | `first-seal` | The site's slot moves |
 
-The warden tells each new replica of the pause itself, and also a candidate that already runs, which would have taken over with the same clock. `missed-pause` is now empty, so that it needs no block.
+The warden tells each new replica of the pause itself, and also a candidate that already runs, which would have taken over with the same clock. `missed-pause` is now empty, so that it needs no block. A mirror's warden keeps its own in the same way.
 The zone key, the roster, the last good settings and `token.toml` also passed for absent after an error, and no longer do.
 
 **Cost.** The file no longer explains itself. The status and the manual do.

@@ -1,6 +1,9 @@
 //! A mirror's folder, and its settings. It holds no zone: a mirror keeps that in memory.
 
-use crate::files;
+use crate::{
+    files,
+    notes::{Note, Notes},
+};
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::SigningKey;
 use septet_ledger::{Genesis, MirrorCard, Site};
@@ -98,8 +101,8 @@ impl MirrorFolder {
         self.0.join("roster")
     }
 
-    pub(crate) fn missed_pause_file(&self) -> PathBuf {
-        self.0.join("missed-pause")
+    pub(crate) fn missed_pause(&self, notes: &Notes) -> Note {
+        notes.at(self.0.join("missed-pause"))
     }
 
     fn genesis_file(&self) -> PathBuf {
@@ -138,7 +141,7 @@ impl MirrorFolder {
             genesis,
             key: key.with_context(|| format!("{} is damaged", self.key_file().display()))?,
             roster: std::fs::read(self.roster_file()).unwrap_or_default(),
-            has_missed_a_pause: files::exists(&self.missed_pause_file()).unwrap_or(true),
+            has_missed_a_pause: self.missed_pause(&Notes::default()).read().may_be_present(),
             inheritance: None,
             bequest: None,
         })

@@ -12,6 +12,7 @@ use super::{binary::Binary, child::Child, sockets::PublicSockets};
 use crate::{
     Listeners, Log, MirrorFolder, MirrorHandout,
     files::{self, Lock},
+    notes::Notes,
     systemd,
 };
 use anyhow::{Context, Result};
@@ -59,6 +60,7 @@ type Process = Child<Option<PipeReader>>;
 
 struct Warden {
     folder: MirrorFolder,
+    notes: Notes,
     handout: MirrorHandout,
     cluster: Cluster,
     log: Arc<Log>,
@@ -103,6 +105,7 @@ pub fn run_mirror(folder: MirrorFolder, period: Option<Duration>, log: Arc<Log>)
         failures: 0,
         transferring: None,
         waiting: None,
+        notes: Notes::default(),
         folder,
         handout,
         log,
@@ -112,6 +115,7 @@ pub fn run_mirror(folder: MirrorFolder, period: Option<Duration>, log: Arc<Log>)
     systemd::ready("its sockets are open");
     loop {
         warden.tend().unwrap_or_else(|error| warn!("{error:#}"));
+        warden.notes.repeat_writes();
         match heard.recv_timeout(START_INTERVAL / 2) {
             Ok(Event::Report(run, report)) => warden.hear(run, report),
             Ok(Event::Signal(SIGINT | SIGTERM)) => break,
@@ -230,13 +234,9 @@ impl Warden {
                     process.retirement_limit = process.retirement_limit.max(limit);
                 }
             }
-            // Each later process reports it again, so a write that has failed is repeated.
             Report::MissedPause => {
                 self.handout.has_missed_a_pause = true;
-                let text = "This mirror was paused without noticing, and so asks its replica about \
-                            every query. See docs/site.md#paused-machines before you delete this file.\n";
-                let kept = files::write(&self.folder.missed_pause_file(), text);
-                kept.unwrap_or_else(|error| warn!("{error:#}"));
+                self.folder.missed_pause(&self.notes).set(true);
             }
             // Rule: a later process does not go back to an incarnation that has been replaced.
             Report::Moved(roster) if self.is_later(&roster) => {
