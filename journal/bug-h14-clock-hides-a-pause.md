@@ -26,6 +26,7 @@ A second clock would narrow the case, and asking the peers ends it. The window i
 
 **Cost.** A step, or a pause of over about 4 ms, costs one round trip to the peers. While a time daemon slews the outside clock by over 2%, answers wait for the peers. So they do with a timekeeper that is coarse, states no precision, or is over 50 ms away,
 and at a KVM or VMware guest whose settings name no clock. A reading takes a few more comparisons, and no further round trip.
+In three alternating runs of `septet-lab bench --clock timekeeper --sites 4 --delay-ms 25 --qps 500`, with the `quick` profile on a crowded machine, a referral's median was 0.41, 0.46 and 0.50 ms before, and 0.38, 0.50 and 0.50 ms after.
 
 **Tests.** server: `a_lease_ends_for_good_once_the_clocks_part_by_a_few_milliseconds`, `a_slewed_clock_confirms_no_lease_however_often_it_is_read`, `a_coarse_clock_is_left_alone_whatever_precision_it_states`,
 and `after_a_pause_or_a_step_and_without_a_true_reply_a_query_waits_for_the_peers`, which now has steps far shorter than its lease.
