@@ -544,6 +544,10 @@ impl Leaves for Watched<'_> {
         !self.leaves.snapshot.trie().contains(hash)
     }
 
+    fn hash_of_large(&self, hash: &Key) -> Option<septet_zone::trie::Hash> {
+        self.leaves.hash_of_large(hash)
+    }
+
     #[inline]
     fn note_nsec3(&self, hash: &Key) {
         self.note(Fact::Nsec3(*hash));

@@ -8,7 +8,7 @@ use super::MAX_NAME_BYTES;
 use super::wire::is_within;
 use crate::leaf::{Leaf, Part};
 use crate::nsec3;
-use crate::trie::Key;
+use crate::trie::{Hash, Key};
 
 /// Where an answer's leaves come from. An answer depends on nothing else but the seal.
 pub trait Leaves {
@@ -33,6 +33,13 @@ pub trait Leaves {
     #[inline]
     fn has(&self, _hash: &Key, _part: Part<&[u8]>) -> bool {
         true
+    }
+
+    /// As [`Trie::hash_of_large`](crate::Trie::hash_of_large), if this source gives whole leaves. It only
+    /// speeds up the search of a provider's glue.
+    #[inline]
+    fn hash_of_large(&self, _hash: &Key) -> Option<Hash> {
+        None
     }
 
     /// The length of the ending of `name` below which the walk to it starts. Unless that is the

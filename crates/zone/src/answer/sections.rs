@@ -12,8 +12,10 @@ use super::reply::{Reply, Section, Shows};
 use super::wire::{is_within, name_at};
 use crate::draft::SERIAL_FROM_END_BYTES;
 use crate::key::ZoneKey;
+use crate::leaf::providers;
 use crate::leaf::{Leaf, Node, Part, Rrset, RrsetView, Signatures, label_count};
 use crate::seal::{SEAL_LABEL, SEAL_TTL_S, Seal};
+use crate::trie::Trie;
 use crate::{KeyId, Name, SignedSerial, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
@@ -349,7 +351,11 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
 
     fn put_glue(&mut self, cut: &Entry<'a>, host: &'a [u8], rtype: Rtype) -> Option<()> {
         self.lookup.need(cut.hash, Part::Glue(host))?;
-        for glue in cut.leaf.glue().filter(|glue| glue.rtype == rtype && glue.name == host) {
+        let large =
+            Trie::is_large(cut.leaf.bytes()).then(|| self.lookup.leaves.hash_of_large(cut.hash));
+        for glue in
+            providers::glue_of(&cut.leaf, large.flatten(), host).filter(|it| it.rtype == rtype)
+        {
             self.reply.wire.put_name(host);
             self.reply.wire.put_fields(rtype, glue.ttl, |wire| wire.put(glue.rdata));
             self.reply.count(Section::Additional);

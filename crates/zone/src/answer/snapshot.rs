@@ -6,7 +6,7 @@ use super::lookup::one_label_longer;
 use super::{Answerer, Leaves, Query, Reply};
 use crate::key::ZoneKey;
 use crate::seal::Seal;
-use crate::trie::{Arena, Key, PREFETCH_KEYS, Path, Trie};
+use crate::trie::{Arena, Hash, Key, PREFETCH_KEYS, Path, Trie};
 use crate::{Name, nsec3};
 
 /// An immutable version of the zone with its seal. Making one costs a few microseconds.
@@ -134,6 +134,10 @@ impl Leaves for QueryLeaves<'_> {
             return trie.in_ring(hash, &self.unpacked);
         };
         copy.as_ref().map(|(key, value)| (key, value.as_slice()))
+    }
+
+    fn hash_of_large(&self, hash: &Key) -> Option<Hash> {
+        self.snapshot.trie.hash_of_large(hash)
     }
 }
 

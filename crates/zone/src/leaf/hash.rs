@@ -35,7 +35,7 @@ const USUAL_OUTLINE_BYTES: usize = 192;
 
 /// The hash of each leaf.
 pub(crate) fn each(salt: &Salt, leaves: &[(&Key, Leaf)]) -> Vec<Hash> {
-    let (bytes, places) = outlines(salt, leaves, |hosts| hosts.root());
+    let (bytes, places) = outlines(salt, leaves, &private(salt, leaves), |hosts| hosts.root());
     let outlines = Vec::from_iter(places.into_iter().map(|place| [&bytes[place], &[]]));
     let hashes = leaves.iter().zip(keyed_each(OUTLINE, &outlines));
     let heads = Vec::from_iter(hashes.map(|((key, _), outline)| head(key, &outline)));
@@ -65,12 +65,8 @@ fn head(key: &Key, outline: &Hash) -> [u8; 52] {
     head
 }
 
-/// The outlines of `leaves` side by side, and the place of each. `root_of` is called for those with glue.
-pub(crate) fn outlines(
-    salt: &Salt,
-    leaves: &[(&Key, Leaf)],
-    mut root_of: impl FnMut(Hosts) -> Hash,
-) -> (Vec<u8>, Vec<Range<usize>>) {
+/// The `private` hash of each leaf.
+pub(crate) fn private(salt: &Salt, leaves: &[(&Key, Leaf)]) -> Vec<Hash> {
     let owners = Vec::from_iter(leaves.iter().map(|(key, leaf)| {
         let mut head = [0; 25];
         head[1..21].copy_from_slice(*key);
@@ -78,20 +74,28 @@ pub(crate) fn outlines(
         head
     }));
     let private = owners.iter().zip(leaves).map(|(head, (_, leaf))| [head, leaf.encoded_glue()]);
-    let private = Vec::<Message>::from_iter(private);
+    keyed_each(&salt.0, &Vec::<Message>::from_iter(private))
+}
+
+/// The outlines of `leaves` side by side, and the place of each. `root_of` is called for those with glue.
+pub(crate) fn outlines(
+    salt: &Salt,
+    leaves: &[(&Key, Leaf)],
+    private: &[Hash],
+    mut root_of: impl FnMut(Hosts) -> Hash,
+) -> (Vec<u8>, Vec<Range<usize>>) {
     let mut rrsets = Vec::<Message>::with_capacity(2 * leaves.len());
     rrsets.extend(leaves.iter().flat_map(|(_, it)| it.rrsets()).map(|it| [it.split().0, &[]]));
     let mut rrsets = keyed_each(RRSET, &rrsets).into_iter();
 
     let mut out = Vec::with_capacity(leaves.len() * USUAL_OUTLINE_BYTES);
-    let hashed = leaves.iter().zip(keyed_each(&salt.0, &private));
-    let places = hashed.zip(&private).map(|(((key, leaf), private), [_, glue])| {
-        let (start, leaf) = (out.len(), leaf.provable());
+    let places = leaves.iter().zip(private).map(|((key, leaf), private)| {
+        let (start, glue, leaf) = (out.len(), leaf.encoded_glue(), leaf.provable());
         out.extend([leaf.flags(), weight(leaf.bytes())]);
         out.put_u32(leaf.children());
         out.put_u8(leaf.name().len() as u8);
         out.put_slice(leaf.name());
-        out.put_slice(&private);
+        out.put_slice(private);
         out.put_u16(leaf.rrset_count());
         for (rrset, hash) in leaf.rrsets().zip(&mut rrsets) {
             out.put_slice(rrset.encoded_head());

@@ -23,6 +23,7 @@ pub(crate) mod hash;
 pub(crate) mod hosts;
 mod node;
 pub(crate) mod pack;
+pub(crate) mod providers;
 mod salt;
 mod signatures;
 mod view;

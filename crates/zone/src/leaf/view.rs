@@ -196,8 +196,7 @@ impl<'a> Leaf<'a> {
 
     /// A delegation's addresses, in the order of [`Record`](super::Record) unless it is large.
     pub fn glue(&self) -> impl Iterator<Item = Glue<'a>> + use<'a> {
-        let mut cursor = Cursor(self.encoded_glue());
-        std::iter::from_fn(move || (!cursor.0.is_empty()).then(|| cursor.glue()))
+        Cursor(self.encoded_glue()).all_glue()
     }
 
     /// Whether the leaf is there only for the names below it.
@@ -302,6 +301,11 @@ impl<'a> Cursor<'a> {
         let (rtype, ttl, signature) = (Rtype::from_int(self.u16()), self.u32(), self.signature());
         let (head, length) = (&start[..start.len() - self.0.len()], self.u32());
         RrsetView { rtype, ttl, signature, head, rdatas: Cursor(self.take(length as usize)) }
+    }
+
+    #[inline]
+    pub fn all_glue(mut self) -> impl Iterator<Item = Glue<'a>> + use<'a> {
+        std::iter::from_fn(move || (!self.0.is_empty()).then(|| self.glue()))
     }
 
     #[inline]

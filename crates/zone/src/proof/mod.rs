@@ -14,7 +14,7 @@
 
 mod abridged;
 mod reading;
-mod redacted;
+pub(crate) mod redacted;
 mod size;
 mod verify;
 mod wire;

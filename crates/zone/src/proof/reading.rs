@@ -17,7 +17,7 @@ use crate::answer::{Answerer, Leaves, Query, QueryLeaves, Reply, Shows, above_de
 use crate::draft::records_in;
 use crate::leaf::{Part, hash::rounded_bytes};
 use crate::trie::{Hash, Key};
-use crate::{Fact, Leaf, Snapshot};
+use crate::{Fact, Leaf, Snapshot, Trie};
 
 /// A denial makes fewer lookups than this, repeats included.
 const USUAL_READS: usize = 12;
@@ -183,7 +183,10 @@ impl<'a> Reading<'a> {
         let leaves = self.leaves.iter().map(|&(key, value)| {
             let whole = if Leaf::is_large(value) { snapshot.trie().get(key)? } else { value };
             let value = match snapshot.trie().salt().zip(self.parts_of(key)) {
-                Some((salt, parts)) => Redacted::encode(&salt, key, whole, &parts),
+                Some((salt, parts)) => {
+                    let large = Trie::is_large(whole).then(|| snapshot.trie().hash_of_large(key));
+                    Redacted::encode(&salt, (key, large.flatten()), whole, &parts)
+                }
                 None => abridge(whole).unwrap_or_else(|| whole.to_vec()),
             };
             Some(ProvenLeaf { key: *key, value, path: snapshot.prove(key)? })

@@ -11,7 +11,7 @@ use domain::base::Rtype;
 use crate::Leaf;
 use crate::leaf::hash::{self, Outline};
 use crate::leaf::hosts::{Shown, Told};
-use crate::leaf::{FLAG_LARGE, Part, Salt};
+use crate::leaf::{FLAG_LARGE, Part, Salt, providers};
 use crate::trie::{Hash, Key};
 
 /// No leaf has these flags.
@@ -21,7 +21,7 @@ const BLANK_SOA: [u8; 4] = [0, 22, 0, 0];
 
 /// It follows [`FORM`].
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Redacted {
+pub(crate) struct Redacted {
     nsec3: Vec<u8>,
     rest: Rest,
 }
@@ -44,10 +44,18 @@ pub(super) struct Known {
 }
 
 impl Redacted {
-    /// The encoding that shows the NSEC3 record of the leaf `value`, and its `parts`.
-    pub fn encode(salt: &Salt, key: &Key, value: &[u8], parts: &[Part<&[u8]>]) -> Vec<u8> {
+    /// The encoding that shows the NSEC3 record of the leaf `value`, and its `parts`. A large leaf's hash
+    /// spares the hashing of all its glue.
+    pub fn encode(
+        salt: &Salt,
+        (key, large): (&Key, Option<Hash>),
+        value: &[u8],
+        parts: &[Part<&[u8]>],
+    ) -> Vec<u8> {
         let (leaf, mut hosts) = (Leaf::new(value), vec![Shown::Empty]);
-        let (outline, _) = hash::outlines(salt, &[(key, leaf)], |all| {
+        let make = || hash::private(salt, &[(key, leaf)])[0];
+        let private = large.map_or_else(make, |hash| providers::private_hash(&leaf, hash, make));
+        let (outline, _) = hash::outlines(salt, &[(key, leaf)], &[private], |all| {
             let root;
             (hosts, root) = all.show(parts.iter().filter_map(Part::host));
             root
@@ -79,7 +87,7 @@ impl Redacted {
 
     /// Once [that hash](Self::leaf_hash) has been checked: a leaf in which all that is hidden is
     /// blank. None if an RRset or some glue is not the outline's.
-    pub fn open(self) -> Option<(Vec<u8>, Known)> {
+    pub(super) fn open(self) -> Option<(Vec<u8>, Known)> {
         let (hidden_types, hosts) = Default::default();
         let mut known = Known { outline: None, rounded_bytes: 0, hidden_types, hosts };
         let Rest::Outlined(bytes, rrsets, hosts) = self.rest else {

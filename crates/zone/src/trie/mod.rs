@@ -276,6 +276,17 @@ impl Trie {
         self.hash(self.span(prefix))
     }
 
+    /// Whether the trie has the [hash](Self::hash_of_large) of such a `value` at hand.
+    #[inline]
+    pub(crate) fn is_large(value: &[u8]) -> bool {
+        value.len() > node::MAX_BUCKET_BYTES
+    }
+
+    /// The hash of the entry of `key`, if its value is large and there are other entries. It hashes nothing.
+    pub fn hash_of_large(&self, key: &Key) -> Option<Hash> {
+        self.tree.node.hash_of_lone(0, key)
+    }
+
     /// The proof that `key` has its value, or `None` if it has none.
     pub fn prove(&self, key: &Key) -> Option<Path> {
         let (bucket, _) = self.tree.node.find(key)?;

@@ -19,7 +19,7 @@ pub(super) const STRIDE_BITS: usize = 4;
 pub(super) const FAN_OUT: usize = 1 << STRIDE_BITS;
 pub(super) const MAX_BUCKET_ENTRIES: usize = 32;
 /// Bounds what a change copies of its neighbours. A larger value gets a bucket to itself.
-const MAX_BUCKET_BYTES: usize = 16 << 10;
+pub(super) const MAX_BUCKET_BYTES: usize = 16 << 10;
 /// Less work than this, such as a batch of the first signing, stays on its thread. The allocator
 /// reuses memory best where the thread that took it also frees it.
 const MIN_PARALLEL_ENTRIES: usize = 4096;
@@ -133,6 +133,18 @@ impl Node {
         let Node::Bucket(bucket) = node else { return None };
         let (index, found) = bucket.search(key);
         found.then_some((bucket, index))
+    }
+
+    /// The hash of the entry of `key`, if that has a bucket to itself below a branch.
+    pub fn hash_of_lone(&self, depth: usize, key: &Key) -> Option<Hash> {
+        let Node::Branch(branch) = self else { return None };
+        let slot = slot(key, depth);
+        match &branch.children[slot] {
+            Node::Bucket(bucket) if bucket.len() == 1 && bucket.search(key).1 => {
+                Some(branch.hashes[FAN_OUT + slot])
+            }
+            child => child.hash_of_lone(depth + STRIDE_BITS, key),
+        }
     }
 
     /// The last entry before `key`, or at it if `INCLUSIVE`, and whether it is at it.
