@@ -299,7 +299,13 @@ impl Unsealed {
 
 impl Version {
     /// Believes a whole state, from anywhere, if and only if this cluster sealed it.
-    pub fn verify(
+    pub fn verify(cluster: &Cluster, tries: [Trie; 2], seal: Seal) -> Result<Self, Unsound> {
+        Self::verify_without_index(cluster, tries, seal).map(Self::indexed)
+    }
+
+    /// The same, in a time that does not grow with the outcomes and the history. The result can answer
+    /// queries, and must be [indexed](Self::indexed) for any other use.
+    pub fn verify_without_index(
         cluster: &Cluster,
         [zone, books]: [Trie; 2],
         seal: Seal,
@@ -309,8 +315,15 @@ impl Version {
         check_level(cluster, &books)?;
         let affairs = Affairs::read(&books, None);
         let recent_soas = RecentSoas::of(cluster.apex(&zone));
-        let state = State { recent_soas, ..State::read(zone, books, affairs) };
+        let (progress, index) = (books::progress(&books), Index::default());
+        let state = State { zone, books, progress, affairs, index, recent_soas };
         Ok(Self { state, seal, key, last_exact: None })
+    }
+
+    /// Makes its [`Index`] from its books.
+    pub fn indexed(mut self) -> Self {
+        self.state.index = Index::of(&self.state.books);
+        self
     }
 
     /// For a version that was read or fetched whole, and so does not know the SOAs before it.

@@ -238,7 +238,7 @@ struct Replay<'a> {
     seal: Option<Seal>,
     changes: [Changes; 2],
     soas: RecentSoas,
-    /// The newest state on the way that verified.
+    /// The newest state on the way that verified. Only the last gets its index, in [`Self::finish`].
     verified: Option<Found>,
     /// The state before that, and the changes between them. They are freed beside the next changes.
     outdated: (Option<Found>, [Changes; 2]),
@@ -355,7 +355,7 @@ impl<'a> Replay<'a> {
         let (cluster, tries) = (self.loader.cluster, self.tries.clone());
         let found = match self.seal.clone() {
             Some(seal) => {
-                let version = Version::verify(cluster, tries, seal);
+                let version = Version::verify_without_index(cluster, tries, seal);
                 if let Err(Unsound::Level(unknown)) = version {
                     self.level = Err(unknown);
                 }
@@ -376,6 +376,10 @@ impl<'a> Replay<'a> {
         if let (Err(why), false) = (outcome, self.tries[0].is_empty()) {
             unsound.push((self.height, why));
         }
-        Ok((self.verified.unwrap_or(Found::Remains(self.tries)), outcome.is_ok()))
+        let found = match self.verified {
+            Some(Found::Sealed(it)) => Found::Sealed(Arc::unwrap_or_clone(it).indexed().into()),
+            other => other.unwrap_or(Found::Remains(self.tries)),
+        };
+        Ok((found, outcome.is_ok()))
     }
 }

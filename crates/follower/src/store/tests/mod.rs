@@ -2,6 +2,7 @@
 
 mod inheritance;
 mod segments;
+mod serials;
 mod small_disk;
 
 use super::{records::Writer, *};
