@@ -21,6 +21,7 @@ Moving a held name also cleared all its glue and wrote it again, with every name
 **Cost.** Beyond the allowance, glue comes or goes late: ten minutes for the million leaves above. A backup that is taken meanwhile has the glue as the zone then has it.
 
 **What remains.** A stored block of level 9 keeps its result, so it still makes its whole version at once.
+A cluster that commit 82180db4 had left dark came back in 50 s with `memory_mb = 10000`, and had all 200 names. With the 4000 that it had stopped at, it went on aborting. Encoding the step into a buffer of the exact size did not change that, and was left out.
 
 **Test.** `work::names_whose_look_alikes_have_deep_hosts_that_others_use`, `work::names_whose_look_alikes_are_the_last_users_of_deep_held_glue`, `work::moving_a_held_name_reads_its_hosts_and_not_the_names_above_them`,
 and `the_glue_of_a_costly_hold_follows_within_seconds_and_an_outage_doubts_it`, which also runs level 9.

@@ -15,7 +15,7 @@ An update may now overdraw its allowance by 16,384 labels, for the glue of provi
 
 **Cost.** Each host inside a delegation takes about 220 bytes more of the quota. One update can cost about a second of signing, once in eight seconds for each registrar.
 
-**What remains.** Usage is a running sum, and the raise does not count the zone again. So glue from an import or from before level 10 is free, and deleting it gives back the new amount.
+**What remains.** Usage is a running sum, and the raise does not count the zone again. So glue from an import or from before level 10 is free, and deleting it gives back the new amount: `known_bug_deleting_glue_from_before_level_10_gives_back_what_it_took`.
 
 **Test.** `work::a_quota_counts_what_the_state_gains_and_gives_it_back`, `a_delegation_can_be_deleted_however_much_held_glue_goes_with_it` and `an_update_can_hold_release_and_delete_a_provider_whose_hosts_are_all_in_use`, which all show level 9 failing,
 and `sites_whose_zone_has_reached_their_memory_take_deletions_that_add_nothing`.
