@@ -18,8 +18,8 @@ A name that changes in either copy is compared again, and the difference becomes
 | A second change of a name, before the chain shows the first | Read the chain at once, and then send | Sending it with prerequisites on records only. That is quicker by one reading, and would overwrite another key's change of a TTL in those seconds |
 | The store | `redb`, a copy-on-write B-tree in Rust with no dependencies | The project's trie with a journal and images. It is in the order of hashes, so a delegation's glue could not be found before its cut is known, and an IXFR may send either first. Segments are written by a warden. SQLite or LMDB: C code in the package, for nothing that is needed here |
 | Rows | One for each owner name, in canonical order, in both copies | One for each delegation. A cut that comes or goes would have to move rows, and the primary's occluded records would have no place |
-| When another key's change stops counting | When the two copies agree on the name again | Never, or by a command. A registry that makes an emergency change in both places would have to tell `follow` each time |
-| Another key's transfer, hold or release | Does not count, since `follow` changes none of those | Counting it. Every released name would be stuck if the primary had changed it during the hold |
+| When another key's change stops counting | When the two copies agree on the name again, in a zone that [has passed the gate](bug-2010-follow-undoes-a-takedown-after-a-stop.md) | Never, or by a command. A registry that makes an emergency change in both places would have to tell `follow` each time |
+| Another key's transfer, hold or release | Does not count, since `follow` changes none of those. A release [counts against a deletion](bug-2012-follow-undoes-a-release.md) | Counting it. Every released name would be stuck if the primary had changed it during the hold |
 | A delegation that leaves its glue behind | The name stays registered without NS records | A hold, as in `sync`. `follow` would then have to lift holds, and could not tell its own from those of another back end |
 | An empty state folder | The last author of each differing name is looked up in the chain. One that is no longer known counts as another key | Taking all names as its own. Losing the folder would then undo saved updates |
 | `--max-change` | All changes that are due pass or wait together | Sending up to the limit. A wrong zone would then do just as much harm as the limit allows |
@@ -52,6 +52,8 @@ not in the tail. `follow` took a third of a core, so the two cores are the likel
 | The first start, with both zones fetched | 80 to 87 s, of which 48 to 55 s CPU | 1.4 GB at the peak, and then 0.24 GB |
 | A start after a kill, with the database's check | 1.6 to 1.9 s | 0.22 GB |
 | A start after a stop | 0.4 to 0.6 s | 0.06 GB |
+
+Those two restarts were measured before [each start took the primary's whole zone](bug-2014-follow-misses-a-restore.md).
 
 The state folder took 0.7 GB, or 175 bytes for a delegation with two NS records.
 

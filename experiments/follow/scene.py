@@ -101,7 +101,6 @@ database:
 server:
   rundir: {folder}
   listen: 127.0.0.1@{PRIMARY}
-  tcp-io-timeout: 0
 key:
   - id: xfr
     algorithm: hmac-sha256

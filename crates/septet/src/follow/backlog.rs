@@ -53,6 +53,8 @@ pub(super) struct Backlog {
     passed: VecDeque<Name>,
     /// The tasks that can go on only after a reading of the chain.
     awaiting_chain: HashSet<Name>,
+    /// Each [`Verdict::agreement`] that stands. It counts only once the primary's zone has passed the gate.
+    pub agreements: HashMap<Name, bool>,
     sent: u64,
     open: usize,
     pub problems: BTreeMap<Name, Problem>,
@@ -92,6 +94,7 @@ impl Backlog {
         for name in Vec::from_iter(self.tasks.keys().chain(self.problems.keys()).cloned()) {
             self.plan_again(name, now);
         }
+        self.agreements.clear();
     }
 
     fn plan_again(&mut self, name: Name, now: Instant) {
@@ -110,9 +113,13 @@ impl Backlog {
     pub fn settle(
         &mut self,
         name: &Name,
-        Verdict { change, problem, makes_room }: Verdict,
+        Verdict { change, problem, makes_room, agreement }: Verdict,
         since: Instant,
     ) {
+        match agreement {
+            Some(below) => self.agreements.insert(name.clone(), below),
+            None => self.agreements.remove(name),
+        };
         // A refusal stands until an update is saved.
         if problem.is_some() || change.is_none() || !self.is_refused(name) {
             self.set_problem(name, problem);

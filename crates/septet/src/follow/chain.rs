@@ -3,8 +3,9 @@
 //! Rule: only what a seal proves goes into that copy, also of this key's own updates.
 
 use super::{
+    plan::Unit,
     row::key_of,
-    store::{Copies, Position, Side, Store},
+    store::{Copies, Deed, Position, Side, Store},
 };
 use crate::{stamp::NO_PROOF, sync::WANTED};
 use anyhow::{Context, Result, ensure};
@@ -28,7 +29,7 @@ const SLOW: Duration = Duration::from_secs(1);
 const FEW_NAMES: usize = 64;
 /// So many names of a fetched zone are sorted at a time, at about 80 bytes each.
 const SORTED_NAMES: usize = 8 << 20;
-const UNKNOWN_AUTHOR: &str = "a key that the cluster's history no longer shows";
+const UNKNOWN_AUTHOR: &str = "a key that the cluster's history does not show";
 
 /// What the chain has after some position.
 pub(super) enum Reading {
@@ -106,6 +107,15 @@ fn changes_records(entry: &Entry) -> bool {
     !(entry.before.records.is_empty() && entry.after.records.is_empty())
 }
 
+/// What `entry` does that must not be undone. `follow` lifts no hold, so even a release by its `own`
+/// registrar is someone else's.
+fn deeds(entry: &Entry, own: Owner) -> impl Iterator<Item = Deed> + use<> {
+    let Entry { by, before, after, .. } = entry;
+    let changes = changes_records(entry) && *by != Author::Registrar(own);
+    let releases = before.marks.holds.any() && !after.marks.holds.any() && after.owner.is_some();
+    changes.then_some(Deed::Change).into_iter().chain(releases.then_some(Deed::Release))
+}
+
 /// `own` is this key's registrar.
 pub(super) fn apply(changes: &Changes, own: Owner, copies: &mut Copies) -> Result<()> {
     for entry @ Entry { name, by, before, after, .. } in &changes.entries {
@@ -129,8 +139,9 @@ pub(super) fn apply(changes: &Changes, own: Owner, copies: &mut Copies) -> Resul
         }
         if changes_records(entry) && *by == Author::Registrar(own) {
             copies.forget_authors(name, true)?;
-        } else if changes_records(entry) {
-            copies.set_author(name, &changes.registrars.tell_author(*by))?;
+        }
+        for deed in deeds(entry, own) {
+            copies.set_author(deed, name, &changes.registrars.tell_author(*by))?;
         }
     }
     copies.progress.position = Some(changes.end);
@@ -203,8 +214,10 @@ fn add_leaf(leaf: Leaf, copies: &mut Copies) -> Result<()> {
     })
 }
 
-/// Looks up who has last changed the names that differ, once both copies are new. Blocks.
-pub(super) fn find_authors(cluster: &Cluster, own: Owner, store: &mut Store) -> Result<()> {
+/// Looks up who has last changed the names that differ, after the cluster's copy was made anew. Blocks.
+///
+/// Rule: a name has no author only if the history proves that. It proves nothing of the time before a backup.
+pub(super) fn find_authors(cluster: &Cluster, own: Owner, store: &mut Store) -> Result<Vec<Name>> {
     let (origin, ((), differing)) = (store.origin.clone(), store.edit(|it| it.touch_differing())?);
     // The chain has a change of glue under the name of its delegation.
     let above = differing.iter().flat_map(|it| it.iter_suffixes().take_while(|it| *it != origin));
@@ -213,25 +226,35 @@ pub(super) fn find_authors(cluster: &Cluster, own: Owner, store: &mut Store) -> 
         let mut proven = septet_client::recent_changes(cluster).context(NO_PROOF)?;
         let archive = septet_client::archive(cluster);
         proven.reach_back(Since::default(), &archive);
-        names.retain(|it| proven.has_changed(it, Since::default()) != Some(false));
+        if !proven.has_earlier_life {
+            names.retain(|it| proven.has_changed(it, Since::default()) != Some(false));
+        }
         let mut unread = proven.stamp().changes;
         for volume in proven.chain.volumes() {
             let few = (names.len() <= FEW_NAMES).then(|| Vec::from_iter(names.iter().cloned()));
             let changes = || proven.chain.changes(&volume, few.as_deref(), &archive);
             let Some(changes) = (!names.is_empty()).then(changes).flatten() else { break };
-            for entry in changes.into_iter().rev().map(|it| it.entry).filter(changes_records) {
-                if names.remove(&entry.name) && entry.by != Author::Registrar(own) {
-                    authors.push((entry.name, proven.registrars.tell_author(entry.by)));
+            for Dated { entry, .. } in changes.iter().rev() {
+                if names.contains(&entry.name) {
+                    let by = || proven.registrars.tell_author(entry.by);
+                    authors.extend(deeds(entry, own).map(|it| (it, entry.name.clone(), by())));
+                }
+                if changes_records(entry) {
+                    names.remove(&entry.name);
                 }
             }
             unread = volume.changes.start;
         }
-        authors
-            .extend(names.into_iter().filter(|_| unread > 0).map(|it| (it, UNKNOWN_AUTHOR.into())));
+        names.retain(|_| unread > 0 || proven.has_earlier_life);
     }
-    store.edit(|copies| {
-        copies.progress.knows_authors = true;
-        authors.iter().try_for_each(|(name, author)| copies.set_author(name, author))
+    let ((), authored) = store.edit(|copies| {
+        for name in &names {
+            // A change of a delegation that was found is later than all unknown ones of its glue.
+            if names.contains(&Unit::of(name, copies)?.name) {
+                copies.set_author(Deed::Change, name, UNKNOWN_AUTHOR)?;
+            }
+        }
+        authors.iter().try_for_each(|(deed, name, author)| copies.set_author(*deed, name, author))
     })?;
-    Ok(())
+    Ok(authored)
 }

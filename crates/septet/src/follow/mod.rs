@@ -13,6 +13,7 @@ mod notify;
 mod plan;
 mod row;
 mod service;
+mod spool;
 mod store;
 #[cfg(feature = "testing")]
 pub mod testing;

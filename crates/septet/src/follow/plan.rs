@@ -2,7 +2,7 @@
 
 use super::{
     row::Row,
-    store::{Copies, Side},
+    store::{Copies, Deed, Side},
 };
 use crate::sync::{
     change::Change,
@@ -13,6 +13,7 @@ use anyhow::Result;
 use domain::base::iana::Rtype;
 use septet_ledger::history::Registrars;
 use septet_zone::{Name, Record, rules, undelegated::MAX_HOSTS};
+use std::collections::HashSet;
 
 /// Why a name does not match the primary's.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -21,6 +22,13 @@ pub(super) enum Problem {
     Obstacle(#[from] Obstacle),
     #[error("it was last changed by {0}: make the two agree, or see --primary-wins")]
     OtherAuthor(String),
+    #[error(
+        "it was released by {0}, and the primary does not delegate it: make the two agree, or see \
+         --primary-wins"
+    )]
+    Released(String),
+    #[error("it is registered in the cluster, which leaves no room for the {} record of {}", .1, .0.fmt_with_dot())]
+    InTheWay(Name, Rtype),
     #[error("it is on hold in the cluster")]
     Held,
     #[error(
@@ -46,6 +54,8 @@ pub(super) struct Verdict {
     pub problem: Option<Problem>,
     /// The change deletes a name that is in the way of a delegation.
     pub makes_room: bool,
+    /// The primary now has what someone else has done at the name. With true, also what was done below it.
+    pub agreement: Option<bool>,
 }
 
 impl<T: Into<Problem>> From<T> for Verdict {
@@ -90,7 +100,7 @@ pub(super) struct Planner {
 }
 
 impl Planner {
-    pub fn plan(&self, unit: &Unit, copies: &mut Copies) -> Result<Verdict> {
+    pub fn plan(&self, unit: &Unit, copies: &Copies) -> Result<Verdict> {
         let name = &unit.name;
         if !unit.is_domain {
             return self.plan_lone_name(name, copies);
@@ -105,6 +115,9 @@ impl Planner {
         let has_records = in_cluster.iter().any(|it| it.1.has_records());
         let has_cuts = unit.is_covered || at_primary.iter().any(|it| it.1.has_ns());
         let (at_primary, in_cluster) = (records(at_primary), records(in_cluster));
+        let served = HashSet::<&Record>::from_iter(&in_cluster);
+        let lacking = at_primary.iter().find(|it| !served.contains(it));
+        let lacking = lacking.map(|it| Problem::InTheWay(it.name.clone(), it.rtype));
         let (wanted, unusable) = if at_primary == in_cluster {
             (at_primary, None)
         } else {
@@ -116,10 +129,12 @@ impl Planner {
         // A primary lacks the held names, and has at most the glue that others use.
         if old.holds.any() {
             let agrees = wanted.iter().all(|it| is_glue(it) && old.records.contains(it));
-            return Ok(if agrees { Verdict::default() } else { Problem::Held.into() });
+            let problem = if agrees { unusable.or(lacking) } else { Some(Problem::Held) };
+            return Ok(Verdict { problem, ..Verdict::default() });
         } else if old.records == wanted {
-            copies.forget_authors(name, true)?;
-            return Ok(Verdict { problem: unusable, ..Verdict::default() });
+            let is_in_the_way = unusable.is_none() && lacking.is_some();
+            let agreement = (!is_in_the_way && copies.has_author(name)?).then_some(true);
+            return Ok(Verdict { problem: unusable.or(lacking), agreement, ..Verdict::default() });
         } else if is_above_others {
             return Ok(Problem::AboveOthers.into());
         } else if old.owner.is_empty() && has_records {
@@ -136,12 +151,15 @@ impl Planner {
         if let Some(obstacle) = self.sender.obstacle(&change, marks, false) {
             return Ok(obstacle.into());
         }
-        Ok(match copies.author(name)?.filter(|_| !self.primary_wins) {
-            Some(author) => Problem::OtherAuthor(author).into(),
+        let changed = copies.author(Deed::Change, name)?.map(Problem::OtherAuthor);
+        let released = copies.author(Deed::Release, name)?.filter(|_| !change.new.has_ns());
+        Ok(match changed.or(released.map(Problem::Released)).filter(|_| !self.primary_wins) {
+            Some(problem) => problem.into(),
             None => Verdict {
                 makes_room: has_cuts && !change.new.has_ns(),
                 change: Some(change),
                 problem: unusable,
+                agreement: None,
             },
         })
     }
@@ -161,15 +179,15 @@ impl Planner {
         (usable, rest.into_iter().next().map(|it| Problem::Occluded(it.name, it.rtype)))
     }
 
-    fn plan_lone_name(&self, name: &Name, copies: &mut Copies) -> Result<Verdict> {
+    fn plan_lone_name(&self, name: &Name, copies: &Copies) -> Result<Verdict> {
         let wanted = Vec::from_iter(copies.row(Side::Primary, name)?.records(name.clone()));
         let served = Vec::from_iter(copies.row(Side::Cluster, name)?.records(name.clone()));
         let lacking = wanted.iter().find(|it| !served.contains(it));
         Ok(match lacking.or_else(|| served.iter().find(|it| !wanted.contains(it))) {
-            None => {
-                copies.forget_authors(name, false)?;
-                Verdict::default()
-            }
+            None => Verdict {
+                agreement: copies.has_author(name)?.then_some(false),
+                ..Verdict::default()
+            },
             Some(_) if served.is_empty() && wanted.iter().all(is_glue) => {
                 Problem::OrphanGlue.into()
             }

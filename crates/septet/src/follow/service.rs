@@ -85,6 +85,10 @@ struct State {
     /// When one has last brought a change.
     changed_at: Option<Instant>,
     setback: Option<String>,
+    /// See [`transfer::refresh`].
+    whole_at: Option<Instant>,
+    /// The authors have been looked up for the names that differ from the primary's zone as it is now.
+    has_found_authors: bool,
     read_at: Option<Instant>,
     is_reading: bool,
     /// The cluster's copy has reached the last proof.
@@ -105,13 +109,16 @@ impl Service {
     /// Runs until `is_ending`, or until the store fails. Call it inside a tokio runtime.
     pub fn run(mut self, events: Receiver<Event>) -> Result<()> {
         let state = &mut State::default();
-        state.backlog.enqueue(self.store.edit(|it| it.touch_differing())?.1, Instant::now());
+        let ((), names) = self.store.edit(|it| it.touch_differing().and(it.touch_authored()))?;
+        state.backlog.enqueue(names, Instant::now());
         while !self.is_ending.load(Ordering::Relaxed) {
             self.poll_primary(state)?;
             self.ask_for_chain(state);
             if state.has_read_all && self.store.progress.serial.is_some() {
-                if !self.store.progress.knows_authors {
-                    chain::find_authors(&self.cluster, self.own, &mut self.store)?;
+                if !self.store.progress.knows_authors && !state.has_found_authors {
+                    let names = chain::find_authors(&self.cluster, self.own, &mut self.store)?;
+                    state.backlog.enqueue(names, Instant::now());
+                    state.has_found_authors = true;
                 }
                 self.plan(&mut state.backlog)?;
                 self.pass_gate(state)?;
@@ -142,10 +149,15 @@ impl Service {
         self.is_notified.store(false, Ordering::Relaxed);
         let (began, address) = (Instant::now(), self.primary.address);
         state.polled_at = Some(began);
-        match transfer::refresh(&self.primary, &mut self.store, &self.is_ending)? {
+        match transfer::refresh(
+            &self.primary,
+            &mut self.store,
+            &mut state.whole_at,
+            &self.is_ending,
+        )? {
             Ok(names) => {
                 if !names.is_empty() {
-                    state.changed_at = Some(Instant::now());
+                    (state.changed_at, state.has_found_authors) = (Some(Instant::now()), false);
                 }
                 state.backlog.enqueue(names, state.copied_at.replace(began).unwrap_or(began));
                 if state.setback.take().is_some() {
@@ -206,7 +218,7 @@ impl Service {
                 tracing::warn!("the cluster's changes do not lead on from those that were read");
                 state.backlog.enqueue(chain::fetch(&self.cluster, &mut self.store)?, now);
                 state.backlog.start_over(now);
-                state.has_read_all = false;
+                (state.has_read_all, state.has_found_authors) = (false, false);
             }
             Reading::Changes(changes) => {
                 let ((), names) =
@@ -254,6 +266,7 @@ impl Service {
         };
         match (judged, stop.take()) {
             (Ok(()), earlier) => {
+                self.accept_zone(backlog)?;
                 backlog.pass_planned();
                 earlier.inspect(|_| tracing::info!("no longer stopped"));
             }
@@ -263,6 +276,18 @@ impl Service {
                 }
                 *stop = Some((why, Instant::now(), backlog.planned_version));
             }
+        }
+        Ok(())
+    }
+
+    /// The primary's zone has passed the gate. Where a rejected one equals the cluster, that is chance.
+    fn accept_zone(&mut self, backlog: &mut Backlog) -> Result<()> {
+        let agreements = std::mem::take(&mut backlog.agreements);
+        if !agreements.is_empty() || !self.store.progress.knows_authors {
+            self.store.edit(|copies| {
+                copies.progress.knows_authors = true;
+                agreements.iter().try_for_each(|(name, below)| copies.forget_authors(name, *below))
+            })?;
         }
         Ok(())
     }

@@ -8,7 +8,11 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{Database, ReadableTable, ReadableTableMetadata, Table, TableDefinition};
 use septet_zone::Name;
-use std::{cmp::Ordering, fs, path::Path};
+use std::{
+    cmp::Ordering,
+    fs,
+    path::{Path, PathBuf},
+};
 
 type Bytes = &'static [u8];
 
@@ -21,7 +25,8 @@ const HEAD: TableDefinition<(), (u32, Bytes, Bytes)> = TableDefinition::new("hea
 const ROWS: [TableDefinition<Bytes, Bytes>; 2] =
     [TableDefinition::new("primary"), TableDefinition::new("cluster")];
 const DIFFERING: TableDefinition<Bytes, ()> = TableDefinition::new("differing");
-const AUTHORS: TableDefinition<Bytes, &str> = TableDefinition::new("authors");
+const AUTHORS: [TableDefinition<Bytes, &str>; 2] =
+    [TableDefinition::new("authors"), TableDefinition::new("releasers")];
 const RECENT: TableDefinition<Bytes, u64> = TableDefinition::new("recent");
 
 /// One of the two copies.
@@ -29,6 +34,15 @@ const RECENT: TableDefinition<Bytes, u64> = TableDefinition::new("recent");
 pub(super) enum Side {
     Primary,
     Cluster,
+}
+
+/// What someone else has done to a name, and `follow` must not undo.
+#[derive(Clone, Copy)]
+pub(super) enum Deed {
+    /// Any change of its records would undo this.
+    Change,
+    /// Only the end of its delegation would undo this.
+    Release,
 }
 
 /// A point in the cluster's chain of changes.
@@ -51,7 +65,8 @@ pub(super) struct Progress {
     /// The primary's differences may not lead on from the copy.
     pub needs_axfr: bool,
     pub position: Option<Position>,
-    /// The authors of the changes before the cluster's zone was fetched have been looked up.
+    /// The authors of the changes before the cluster's zone was fetched have been looked up, for a zone
+    /// of the primary's that has passed the gate.
     pub knows_authors: bool,
     /// For each [`Side`], the names below the apex that have NS records.
     pub delegations: [u64; 2],
@@ -59,6 +74,7 @@ pub(super) struct Progress {
 
 pub(super) struct Store {
     database: Database,
+    pub dir: PathBuf,
     pub origin: Name,
     pub progress: Progress,
 }
@@ -86,9 +102,15 @@ impl Store {
                 ensure!(zone == origin.as_slice(), "it is of another zone");
                 progress = borsh::from_slice(bytes)?;
             }
-            Ok(Self { database, origin: origin.clone(), progress })
+            Ok(Self { database, dir: dir.into(), origin: origin.clone(), progress })
         };
         open().with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// No other transaction begins until this one is dropped.
+    #[cfg(test)]
+    pub fn block(&self) -> redb::WriteTransaction {
+        self.database.begin_write().unwrap()
     }
 
     /// Runs `edit` as one transaction, of which nothing stays if it fails. Gives its result, and the
@@ -126,7 +148,7 @@ impl Store {
             progress,
             rows: [transaction.open_table(ROWS[0])?, transaction.open_table(ROWS[1])?],
             differing: transaction.open_table(DIFFERING)?,
-            authors: transaction.open_table(AUTHORS)?,
+            authors: [transaction.open_table(AUTHORS[0])?, transaction.open_table(AUTHORS[1])?],
             recent: transaction.open_table(RECENT)?,
             touched: Vec::new(),
             is_filling: emptied.is_some(),
@@ -151,8 +173,8 @@ pub(super) struct Copies<'a> {
     rows: [Table<'a, Bytes, Bytes>; 2],
     /// The names whose rows [differ](Row::differs_from).
     differing: Table<'a, Bytes, ()>,
-    /// Who has changed a name's records, if that was another key, and they have differed ever since.
-    authors: Table<'a, Bytes, &'static str>,
+    /// For each [`Deed`], who has done it to a name, unless a zone that passed the gate has agreed since.
+    authors: [Table<'a, Bytes, &'static str>; 2],
     /// The Unix time at which each name's last change was allowed.
     recent: Table<'a, Bytes, u64>,
     touched: Vec<Name>,
@@ -271,29 +293,48 @@ impl Copies<'_> {
         }
     }
 
-    /// The other key that has changed something at or below `name`.
-    pub fn author(&self, name: &Name) -> Result<Option<String>> {
-        let keys = subtree(name);
-        let first = self.authors.range(&keys.start[..]..&keys.end[..])?.next().transpose()?;
+    /// Has all names with an author planned again.
+    pub fn touch_authored(&mut self) -> Result<()> {
+        for table in &self.authors {
+            for entry in table.iter()? {
+                self.touched.push(name_of(entry?.0.value()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Who has done that at or below `name`.
+    pub fn author(&self, deed: Deed, name: &Name) -> Result<Option<String>> {
+        let (keys, table) = (subtree(name), &self.authors[deed as usize]);
+        let first = table.range(&keys.start[..]..&keys.end[..])?.next().transpose()?;
         Ok(first.map(|it| it.1.value().into()))
     }
 
-    pub fn set_author(&mut self, name: &Name, author: &str) -> Result<()> {
+    pub fn has_author(&self, name: &Name) -> Result<bool> {
+        Ok(self.author(Deed::Change, name)?.or(self.author(Deed::Release, name)?).is_some())
+    }
+
+    pub fn set_author(&mut self, deed: Deed, name: &Name, author: &str) -> Result<()> {
         self.has_written = true;
-        self.authors.insert(&key_of(name.as_slice())[..], author)?;
+        self.authors[deed as usize].insert(&key_of(name.as_slice())[..], author)?;
         self.touched.push(name.clone());
         Ok(())
     }
 
     /// At `name`, and with `below` also below it.
     pub fn forget_authors(&mut self, name: &Name, below: bool) -> Result<()> {
-        let (keys, before) = (subtree(name), self.authors.len()?);
-        if !below {
-            self.authors.remove(&keys.start[..])?;
-        } else if self.author(name)?.is_some() {
-            self.authors.retain_in(&keys.start[..]..&keys.end[..], |_, _| false)?;
+        if !self.has_author(name)? {
+            return Ok(());
         }
-        self.has_written |= self.authors.len()? != before;
+        let keys = subtree(name);
+        for table in &mut self.authors {
+            let before = table.len()?;
+            match below {
+                true => table.retain_in(&keys.start[..]..&keys.end[..], |_, _| false)?,
+                false => drop(table.remove(&keys.start[..])?),
+            }
+            self.has_written |= table.len()? != before;
+        }
         Ok(())
     }
 

@@ -17,8 +17,9 @@ use septet_zone::{Name, answer::Query};
 use std::{
     io::{Read, Write},
     net::TcpListener,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, atomic::AtomicBool, mpsc},
     thread,
+    time::{Duration, Instant},
 };
 
 fn name(text: &str) -> Name {
@@ -27,6 +28,18 @@ fn name(text: &str) -> Name {
 
 fn key() -> Arc<Key> {
     Arc::new(Key::new("k.", "hmac-sha256", "c2VjcmV0", 1).unwrap())
+}
+
+fn listen() -> (TcpListener, Primary) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, Primary { address, origin: name("quill."), key: Some(key()) })
+}
+
+/// The first label of each name in the primary's copy.
+fn names_in(store: &mut Store) -> String {
+    let rows = store.edit(|it| it.subtree(Side::Primary, it.origin, 99)).unwrap().0;
+    String::from_iter(rows.iter().map(|it| it.0.first().to_string()))
 }
 
 /// Answers one request with messages that `|` parts. A number is an SOA's serial, and a letter a
@@ -91,23 +104,60 @@ fn only_a_whole_signed_and_later_transfer_changes_the_copy() {
         ("12 11 12 g 12", "12 f g 12", "", "fg"),
         ("13 12 13 h 13", "", "", "fgh"),
     ] {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
+        let (listener, primary) = listen();
         thread::spawn(move || while answer(&listener, ixfr, axfr).is_some() {});
-        let primary = Primary { address, origin: origin.clone(), key: Some(key()) };
-        let outcome = refresh(&primary, &mut store, &AtomicBool::new(false)).unwrap();
+        let whole_at = &mut Some(Instant::now());
+        let outcome = refresh(&primary, &mut store, whole_at, &AtomicBool::new(false)).unwrap();
         let told = outcome.err().map(|it| it.to_string()).unwrap_or_default();
         assert!(told.contains(setback) && told.is_empty() == setback.is_empty(), "{ixfr}: {told}");
 
         drop(store);
         store = Store::open(dir.path(), &origin).unwrap();
-        let rows = store.edit(|it| it.subtree(Side::Primary, &origin, 99)).unwrap().0;
-        assert_eq!(
-            String::from_iter(rows.iter().map(|it| it.0.first().to_string())),
-            copy,
-            "{ixfr}"
-        );
+        assert_eq!(names_in(&mut store), copy, "{ixfr}");
     }
+}
+
+#[test]
+fn a_primary_that_was_out_of_sight_may_have_another_history_so_its_whole_zone_is_taken() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, mut whole_at) = (Store::open(dir.path(), &name("quill.")).unwrap(), None);
+    for (is_restarted, ixfr, axfr, copy) in [
+        (false, "5", "5 a 5", "a"),
+        (false, "6 5 6 b 6", "", "ab"),
+        (false, "", "", "ab"),
+        (false, "7 6 7 d 7", "7 a c d 7", "acd"),
+        (false, "8 7 8 e 8", "", "acde"),
+        (true, "8", "8 a f 8", "af"),
+        (false, "8", "8 z 8", "af"),
+    ] {
+        let (listener, primary) = listen();
+        thread::spawn(move || while answer(&listener, ixfr, axfr).is_some() {});
+        whole_at.take_if(|_| is_restarted);
+        let outcome = refresh(&primary, &mut store, &mut whole_at, &AtomicBool::new(false));
+        assert_eq!(outcome.unwrap().is_ok(), !ixfr.is_empty(), "{ixfr}");
+        assert_eq!(names_in(&mut store), copy, "{ixfr}");
+    }
+}
+
+#[test]
+fn a_transfer_is_read_to_its_end_while_the_store_stands_still() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = Store::open(dir.path(), &name("quill.")).unwrap();
+    // These 16 MB are more than the sockets' buffers take.
+    let long = "x".repeat(63);
+    let axfr =
+        format!("5 {} z 5", (format!("{long}.{long}.{long} ").repeat(250) + "|").repeat(300));
+    let ((listener, primary), (sent, has_sent), pause) = (listen(), mpsc::channel(), store.block());
+    thread::spawn(move || {
+        sent.send(answer(&listener, "5", "").and_then(|()| answer(&listener, "5", &axfr)))
+    });
+    let follower = thread::spawn(move || {
+        refresh(&primary, &mut store, &mut None, &AtomicBool::new(false)).unwrap().unwrap();
+        names_in(&mut store)
+    });
+    assert_eq!(has_sent.recv_timeout(Duration::from_secs(60)), Ok(Some(())));
+    drop(pause);
+    assert_eq!(follower.join().unwrap(), long + "z");
 }
 
 #[test]

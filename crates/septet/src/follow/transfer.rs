@@ -1,17 +1,25 @@
 //! Brings the copy of the primary's zone up to date.
 //!
 //! Rule: a transfer is taken whole or not at all, and never one that leads to an earlier serial or to a
-//! zone without delegations.
+//! zone without delegations. Differences are taken only from a primary that has answered all along, since
+//! one that was restored meanwhile reaches the same serials with other records.
 
 use super::{
     row::is_of_signer,
+    spool::Spool,
     store::{Copies, Side, Store},
 };
 use anyhow::Result;
 use domain::base::Serial;
 use septet_client::primary::{Failure, Primary, Step};
 use septet_zone::Name;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+/// So often the whole zone is taken in any case, since a primary can be replaced between two polls.
+const WHOLE_AGAIN: Duration = Duration::from_secs(24 * 3600);
 
 /// Why the copy stays as it is.
 #[derive(Debug, thiserror::Error)]
@@ -37,12 +45,16 @@ pub(super) enum Setback {
 }
 
 /// Gives the names that have changed. The outer error is the store's.
+///
+/// `whole_at` is when this process has last taken the whole zone, unless there has been a setback since.
 pub(super) fn refresh(
     primary: &Primary,
     store: &mut Store,
+    whole_at: &mut Option<Instant>,
     is_ending: &AtomicBool,
 ) -> Result<Result<Vec<Name>, Setback>> {
-    let from = store.progress.serial.filter(|_| !store.progress.needs_axfr);
+    let leads_on = whole_at.is_some_and(|it| it.elapsed() < WHOLE_AGAIN);
+    let from = store.progress.serial.filter(|_| leads_on && !store.progress.needs_axfr);
     let mut attempt = |from| match take(primary, store, from, is_ending) {
         Ok(names) => Ok(Ok(names)),
         Err(error) => error.downcast().map(Err),
@@ -63,6 +75,7 @@ pub(super) fn refresh(
             Ok(())
         })?;
     }
+    *whole_at = outcome.is_ok().then(|| from.and(*whole_at).unwrap_or_else(Instant::now));
     Ok(outcome)
 }
 
@@ -75,7 +88,7 @@ fn take(
     let (copied, went_back) = (store.progress.serial, store.progress.needs_axfr);
     let is_news = |found| match copied {
         Some(copied) if copied == found && went_back => Err(Setback::NotPast(copied)),
-        Some(copied) if copied == found => Ok(false),
+        Some(copied) if copied == found => Ok(from.is_none()),
         Some(copied) if Serial(found).partial_cmp(&Serial(copied)).is_none_or(|it| it.is_lt()) => {
             Err(Setback::WentBack { copied, found })
         }
@@ -86,10 +99,17 @@ fn take(
     }
     let mut transfer = primary.transfer(from).map_err(Setback::Failed)?;
     let (serial, is_whole) = (transfer.serial(), transfer.is_whole());
-    let messages = std::iter::from_fn(|| transfer.next_steps().transpose());
     if !is_news(serial)? {
         return Ok(Vec::new());
-    } else if !is_whole {
+    }
+    let mut spool = Spool::new(&store.dir);
+    while let Some(steps) = transfer.next_steps().map_err(Setback::Failed)? {
+        spool.push(steps.iter().filter(|it| !is_of_signer(it.record.rtype)))?;
+        anyhow::ensure!(!is_ending.load(Ordering::Relaxed), Setback::Ending);
+    }
+    drop(transfer);
+    let messages = spool.into_messages()?;
+    if !is_whole {
         return Ok(store.edit(|copies| apply(messages, serial, copies, is_ending))?.1);
     }
     let names =
@@ -101,13 +121,13 @@ fn take(
 
 /// Takes the steps in all `messages` of a transfer that leads to `serial`.
 pub(super) fn apply(
-    messages: impl IntoIterator<Item = Result<Vec<Step>, Failure>>,
+    messages: impl IntoIterator<Item = Result<Vec<Step>>>,
     serial: u32,
     copies: &mut Copies,
     is_ending: &AtomicBool,
 ) -> Result<()> {
     for steps in messages {
-        let mut steps = steps.map_err(Setback::Failed)?;
+        let mut steps = steps?;
         steps.retain(|it| !is_of_signer(it.record.rtype));
         let mut fits = true;
         for at_name in steps.chunk_by(|a, b| a.record.name == b.record.name) {

@@ -16,20 +16,33 @@ struct Scene {
     ports: Ports,
 }
 
+fn zone() -> String {
+    let names = String::from_iter((0..100).map(|it| format!("n{it}.quill. 60 NS old.\n")));
+    let apex = "quill. 60 SOA a. b. 1 60 60 60 60\nquill. 60 NS a.\n";
+    format!("{apex}{names}; septet: end of 102 lines\n")
+}
+
+fn listen(ports: &Ports) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], ports.first()))
+}
+
+fn primary(ports: &Ports) -> Knot {
+    Knot::primary("quill.", &zone(), listen(ports), [Secondary::KEY, Secondary::SECRET])
+}
+
 impl Scene {
     /// The names `n0` to `n99` are r1's, and r2 is the back end.
     fn new() -> Self {
-        let names = String::from_iter((0..100).map(|it| format!("n{it}.quill. 60 NS old.\n")));
-        let apex = "quill. 60 SOA a. b. 1 60 60 60 60\nquill. 60 NS a.\n";
-        let zone = format!("{apex}{names}; septet: end of 102 lines\n");
-        let builder = Cluster::builder().sites(4).zone_text("quill.", &zone).registrars(2);
+        let builder = Cluster::builder().sites(4).zone_text("quill.", &zone()).registrars(2);
         let (cluster, ports) =
             (builder.args(["--refresh", "off"]).start(), Ports::reserve().unwrap());
-        let listen = SocketAddr::from(([127, 0, 0, 1], ports.first()));
+        Self::of(cluster, primary(&ports), ports)
+    }
+
+    fn of(cluster: Cluster, knot: Knot, ports: Ports) -> Self {
         let (key, secret) = (Secondary::KEY, Secondary::SECRET);
-        let knot = Knot::primary("quill.", &zone, listen, [key, secret]);
         let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r2").display());
-        let shell = shell.with("PRIMARY", knot.address()).with("LISTEN", listen);
+        let shell = shell.with("PRIMARY", knot.address()).with("LISTEN", listen(&ports));
 
         let tsig = format!("key {key} {{ algorithm hmac-sha256; secret \"{secret}\"; }};");
         fs::write(shell.folder.join("transfer.key"), tsig).unwrap();
@@ -119,7 +132,7 @@ fn it_follows_across_kills_and_leaves_what_is_locked_held_or_changed_by_others()
     let follower = scene.follow("--max-change 100");
     scene.wait_for("follow.log", "ready");
     let log = scene.read("follow.log");
-    assert!(!log.contains("whole zone") && !log.contains("fetching"), "{log}");
+    assert!(log.matches("whole zone").count() == 1 && !log.contains("fetching"), "{log}");
     assert_eq!(scene.servers("n1 n2 n3 n4 n6 n7 n8"), "new other new mended other old newer");
     // Once the two have agreed, the name follows again.
     scene.at_primary(&set("n2", "last"));
@@ -171,4 +184,107 @@ fn a_failed_check_or_too_many_changes_in_an_hour_stop_it_until_the_primary_is_me
     scene.at_primary(&set("n5", "old"));
     scene.wait_for_servers("n2 n3 n4", "newer newer newer");
     wait_until("the lag is known", || lag().is_finite());
+}
+
+fn delete(names: &str) -> String {
+    String::from_iter(names.split(' ').map(|it| format!("update delete {it}.quill.\n")))
+}
+
+#[test]
+fn a_zone_that_was_stopped_does_not_make_it_forget_another_keys_deletion() {
+    let scene = Scene::new();
+    scene.cluster.save("r1", &delete("n0"));
+    let names = "n0 n1 n2 n3 n4 n5 n6 n7 n8 n9";
+    // The first bad zone meets an empty state folder, and the second one that knows of the deletion.
+    for (server, marker) in [("new", "n10"), ("newer", "n11")] {
+        scene.at_primary(&delete(names));
+        let _follower = scene.follow("");
+        scene.wait_for("follow.log", "stopped: ");
+        scene.at_primary(&(set(names, "old") + &set(marker, server)));
+        scene.wait_for("follow.log", "ready");
+        scene.wait_for_servers(marker, server);
+        scene.wait_for("follow/skipped", "n0.quill.: it was last changed by r1");
+        assert_eq!(scene.servers("n0 n1"), "- old");
+    }
+}
+
+#[test]
+fn a_cluster_that_was_founded_on_a_backup_keeps_what_other_keys_had_changed() {
+    let lost = Scene::new();
+    lost.cluster.save("r1", &(set("n0 fresh", "other") + &delete("n1")));
+    lost.shell.succeed("export --cluster cluster.json --backup backup");
+    let builder = Cluster::builder().sites(4).zone_text("quill.", &lost.read("backup/zone"));
+    let builder = builder.owners_text(&lost.read("backup/owners")).registrars(2);
+    drop(lost.cluster);
+    let scene = Scene::of(builder.args(["--refresh", "off"]).start(), lost.knot, lost.ports);
+    let follower = scene.follow("");
+    scene.wait_for("follow.log", "with 3 names skipped");
+    assert_eq!(scene.servers("n0 n1 fresh"), "other - other");
+    let glue = |last| format!("update add ns.n2.quill. 60 A 192.0.2.{last}\n");
+    scene.at_primary(&(set("n2", "new") + &glue(1)));
+    scene.wait_for_servers("n2", "new");
+
+    // The history now proves who has changed that name and its glue last.
+    drop(follower);
+    fs::remove_dir_all(scene.shell.folder.join("follow")).unwrap();
+    scene.at_primary(&(set("n2", "newer") + &glue(2)));
+    let _follower = scene.follow("");
+    scene.wait_for("follow.log", "with 3 names skipped");
+    scene.wait_for_servers("n0 n1 n2 fresh", "other - newer other");
+}
+
+#[test]
+fn a_released_name_stays_until_the_primary_has_had_it_again() {
+    let scene = Scene::new();
+    scene.cluster.save("r1", "hold n0.quill.\nhold n1.quill.");
+    scene.cluster.save("r1", "release n1.quill.");
+    scene.at_primary(&delete("n0 n1"));
+    let _follower = scene.follow("");
+    scene.wait_for("follow.log", "ready");
+    scene.cluster.save("r1", "release n0.quill.");
+    scene.wait_for("follow/skipped", "n0.quill.: it was released by r1");
+    scene.wait_for("follow/skipped", "n1.quill.: it was released by r1");
+    assert_eq!(scene.servers("n0 n1"), "old old");
+
+    scene.at_primary(&(set("n0", "old") + &set("n1", "new")));
+    scene.wait_for_servers("n1", "new");
+    scene.at_primary(&delete("n0 n1"));
+    scene.wait_for_servers("n0 n1", "- -");
+}
+
+#[test]
+fn a_held_or_empty_name_is_listed_while_the_primary_has_delegations_below_it() {
+    let scene = Scene::new();
+    scene.cluster.save("r1", "hold n0.quill.");
+    order(&scene.shell, "move n1.quill. --to-registry");
+    order(&scene.shell, "set-records n1.quill. NS");
+    scene.at_primary(&(delete("n0 n1") + &set("tax.n0 tax.n1", "new")));
+    let _follower = scene.follow("");
+    scene.wait_for("follow.log", "ready");
+    let line = |it| {
+        format!(
+            "{it}.quill.: it is registered in the cluster, which leaves no room for the NS record of \
+             tax.{it}.quill.\n"
+        )
+    };
+    assert_eq!(scene.read("follow/skipped"), line("n0") + &line("n1"));
+    scene.at_primary(&delete("tax.n0 tax.n1"));
+    wait_until("nothing is skipped", || scene.read("follow/skipped").is_empty());
+}
+
+#[test]
+fn a_primary_that_was_restored_and_has_passed_its_old_serial_is_followed() {
+    let mut scene = Scene::new();
+    scene.at_primary(&set("lost", "new"));
+    let follower = scene.follow("");
+    scene.wait_for_servers("lost", "new");
+    drop(follower);
+    scene.knot = primary(&scene.ports);
+    scene.shell = scene.shell.with("PRIMARY", scene.knot.address());
+    for name in ["first", "second"] {
+        scene.at_primary(&set(name, "new"));
+    }
+    let _follower = scene.follow("");
+    scene.wait_for("follow.log", "ready");
+    scene.wait_for_servers("lost first second", "- new new");
 }
