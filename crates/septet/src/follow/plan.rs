@@ -118,6 +118,7 @@ impl Planner {
         let served = HashSet::<&Record>::from_iter(&in_cluster);
         let lacking = at_primary.iter().find(|it| !served.contains(it));
         let lacking = lacking.map(|it| Problem::InTheWay(it.name.clone(), it.rtype));
+        let shares_orphan_glue = !unit.is_covered && has_orphan_glue_among(&at_primary, &served);
         let (wanted, unusable) = if at_primary == in_cluster {
             (at_primary, None)
         } else {
@@ -139,6 +140,9 @@ impl Planner {
             return Ok(Problem::AboveOthers.into());
         } else if old.owner.is_empty() && has_records {
             return Ok(Obstacle::OfRegistry.into());
+        } else if shares_orphan_glue && has_cuts && wanted.is_empty() && !old.has_ns() {
+            // Other delegations may use that glue, and nothing would bring it back after the deletion.
+            return Ok(Verdict { problem: lacking, ..Verdict::default() });
         }
         let owner = if old.owner.is_empty() { &self.sender.standing.registrar } else { &old.owner };
         let new = match wanted.is_empty() {
@@ -194,6 +198,14 @@ impl Planner {
             Some(record) => Problem::OutsideDelegations(record.rtype).into(),
         })
     }
+}
+
+/// Whether one of the primary's `records` that lies under none of their cuts is `served`.
+fn has_orphan_glue_among(records: &[Record], served: &HashSet<&Record>) -> bool {
+    let cuts = records.iter().filter(|it| it.rtype == Rtype::NS).map(|it| &it.name);
+    let cuts = HashSet::<&Name>::from_iter(cuts);
+    let is_orphan = |it: &Record| !it.name.iter_suffixes().any(|above| cuts.contains(&above));
+    records.iter().any(|it| is_glue(it) && served.contains(it) && is_orphan(it))
 }
 
 fn records(rows: Vec<(Name, Row)>) -> Vec<Record> {

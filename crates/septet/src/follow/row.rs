@@ -126,6 +126,15 @@ pub(super) fn subtree(name: &Name) -> Range<Vec<u8>> {
 mod tests {
     use super::*;
 
+    /// The import takes the lowest, as RFC 2181 section 5.2 says.
+    #[test]
+    fn known_bug_2016_an_rrset_with_unequal_ttls_takes_the_last() {
+        let mut row = Row::default();
+        row.add(Rtype::A, 100, &[192, 0, 2, 1]);
+        row.add(Rtype::A, 200, &[192, 0, 2, 2]);
+        assert_eq!(Vec::from_iter(row.records.iter().map(|it| it.2)), [200, 200]);
+    }
+
     #[test]
     fn a_subtree_has_just_the_names_below_whatever_their_bytes() {
         let names = ["a", "b.a", r"\000.a", r"a\000", r"a\000b", r"a\001", "a-b", "b"]

@@ -288,3 +288,23 @@ fn a_primary_that_was_restored_and_has_passed_its_old_serial_is_followed() {
     scene.wait_for("follow.log", "ready");
     scene.wait_for_servers("lost first second", "- new new");
 }
+
+#[test]
+fn glue_that_the_primary_still_has_is_not_deleted_to_make_room_for_a_delegation() {
+    let scene = Scene::new();
+    let _follower = scene.follow("--max-change 100");
+    let glue = "update add ns.x.net.quill. 60 A 192.0.2.1\n";
+    scene.at_primary(&(set("net user", "ns.x.net.quill") + glue));
+    scene.wait_for_servers("net user", "ns ns");
+    scene.at_primary(&delete("net"));
+    scene.wait_for_servers("net", "-");
+    scene.at_primary(&set("b.net", "new"));
+    scene.wait_for("follow/skipped", "net.quill.: ");
+    let skipped = scene.read("follow/skipped");
+    assert!(skipped.contains("leaves no room for the NS record of b.net.quill."), "{skipped}");
+    assert!(scene.cluster.query(1, "ns.x.net.quill.", Rtype::A).records(Rtype::A).next().is_some());
+
+    // This delegation takes the glue with it.
+    scene.at_primary(&set("x.net", "ns.x.net.quill"));
+    scene.wait_for_servers("b.net x.net", "new ns");
+}
