@@ -11,7 +11,7 @@ A primary can also be replaced between two polls, or during a long transfer or c
 
 **What was not chosen.** Asking for the last difference again, and comparing it. Two histories can share their last difference, and primaries merge and drop differences.
 
-**Cost.** Each start, each failed request and each day cost one AXFR, during which no change is sent. A start took under 2 s at 4 million names before.
+**Cost.** Each start, each failed request and each day cost one AXFR, during which no change is sent. At 4 million names that took about 24 s on busy cores, where a start took under 2 s before.
 
 **Test.** `a_primary_that_was_out_of_sight_may_have_another_history_so_its_whole_zone_is_taken`, and `follow::a_primary_that_was_restored_and_has_passed_its_old_serial_is_followed` in the lab.
 An older test in the lab required that a restart takes no whole zone, which was this bug. It now requires exactly one, and still that the cluster's zone is not fetched.

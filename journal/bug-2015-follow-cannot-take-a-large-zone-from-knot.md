@@ -11,3 +11,4 @@
 **Cost.** Room for one transfer without its signatures, and reading no longer overlaps with storing.
 
 **Test.** `a_transfer_is_read_to_its_end_while_the_store_stands_still` blocks the store until the primary has sent 16 MB.
+With 2 million names and a timeout of 60 ms at Knot, none of 39 transfers ended before the fix, and the first one did after it. The first one also does with 4 million and Knot's defaults. At 1 million the old code failed only once, so that size shows little.
