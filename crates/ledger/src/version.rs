@@ -154,11 +154,12 @@ impl State {
         rights.write(&mut entries, registrars);
         for (registrar, number) in registrars.iter().zip(1..) {
             let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");
+            let revoked = rights.revoked.iter().filter(|it| it.name == registrar.name);
             let account = Account {
                 owner: Owner(number),
                 registrar: registrar.clone(),
                 dates_before_key: Default::default(),
-                earlier_keys: Vec::new(),
+                earlier_keys: revoked.map(|it| it.public_key).collect(),
                 suspended: rights.keys.get(&registrar.name).is_some_and(|it| it.suspended),
             };
             entries.insert(books::account_key(&signer), Some(books::encode(&account)));

@@ -5,21 +5,26 @@ use anyhow::{Context, Result, ensure};
 use septet_client::Fetched;
 use septet_ledger::{Account, Genesis, Registrar, Rights, Role};
 use septet_warden::files;
-use septet_zone::Name;
+use septet_zone::{
+    Name,
+    frame::{Frame, Version},
+};
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, mem, path::Path};
 
 /// What that file holds.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Registrars {
     origin: String,
+    /// That of the export, as the other two files name it.
+    version: String,
     /// In the order in which they were admitted.
     pub registrars: Vec<Registrar>,
     pub rights: Rights,
     /// The keys that the operators have replaced. The founder may still have their files.
     #[serde(default)]
-    revoked: Vec<Registrar>,
+    pub revoked: Vec<Registrar>,
 }
 
 impl Registrars {
@@ -33,7 +38,8 @@ impl Registrars {
         }
         let registrars = accounts.into_iter().map(|it| it.registrar).collect();
         let origin = zone.snapshot.origin().fmt_with_dot().to_string();
-        Some(Self { origin, registrars, rights, revoked })
+        let version = Version::new(&zone.snapshot.seal().claim, zone.snapshot.key()).to_string();
+        Some(Self { origin, version, registrars, rights, revoked })
     }
 
     /// Reads a backup of the zone `origin`. With no file there are no registrars.
@@ -52,7 +58,20 @@ impl Registrars {
         Ok(backup)
     }
 
-    /// Each of `keys` replaces the restored key of its name, or else is one more registrar. None may be revoked.
+    /// Fails if one of the zone's files, which have these `frames`, is of another export.
+    pub fn check_version<'a>(&self, frames: impl IntoIterator<Item = &'a Frame>) -> Result<()> {
+        for version in frames.into_iter().filter_map(Frame::version) {
+            ensure!(
+                self.registrars.is_empty() || self.version == version.to_string(),
+                "--restore-registrars and the zone's files are of different exports: it names `{}`, \
+                 and they `{version}`. Use all three files of one backup",
+                printable(&self.version)
+            );
+        }
+        Ok(())
+    }
+
+    /// Each of `keys` revokes the restored key of its name, or else is one more registrar. None may be revoked.
     pub fn with_keys(mut self, keys: Vec<Registrar>) -> Result<Self> {
         let names = self.registrars.iter().map(|it| it.name.clone());
         let mut unreplaced: HashMap<String, usize> = names.zip(0..).collect();
@@ -64,7 +83,8 @@ impl Registrars {
                 key.name
             );
             match unreplaced.remove(&key.name) {
-                Some(at) => self.registrars[at] = key,
+                Some(at) if self.registrars[at] == key => {}
+                Some(at) => self.revoked.push(mem::replace(&mut self.registrars[at], key)),
                 None => self.registrars.push(key),
             }
         }

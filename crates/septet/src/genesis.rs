@@ -6,13 +6,13 @@ use crate::{
     import::{self, Flaws},
     owners::{Owners, Strangers},
     paths,
-    process::say,
+    process::{note, say},
     registrar,
     wholeness::{Counts, is_of_trial},
 };
 use anyhow::{Context, Result, ensure};
 use septet_ledger::{
-    Delays, Genesis, SerialPeriod, Settings, SiteCard, keys::Algorithm, operators::Operator,
+    Delays, Genesis, Rights, SerialPeriod, Settings, SiteCard, keys::Algorithm, operators::Operator,
 };
 use septet_warden::files;
 use septet_zone::Name;
@@ -137,11 +137,13 @@ pub fn run(options: Options) -> Result<()> {
     let is_trial = cards.iter().zip(&options.cards).all(|(it, path)| is_of_trial(&it.host, path));
     let registrars = options.registrars.iter().map(|path| registrar::load_public(path));
     let restored = Registrars::load(options.restore_registrars.as_deref(), origin)?;
-    let registrars = restored.with_keys(registrars.collect::<Result<_>>()?)?;
+    let registrars = restored.clone().with_keys(registrars.collect::<Result<_>>()?)?;
+    let replaced = registrars.revoked[restored.revoked.len()..].to_vec();
     let mut genesis = assemble(origin, cards, registrars, operators, &options.timing)?;
 
     let owners = owners_in(&genesis, options.owners.as_deref())?;
     let zone = import::from_file(&options.zone, origin, &owners, Flaws::Refuse)?;
+    restored.check_version(owners.frame().into_iter().chain([&zone.frame]))?;
     options.counts.check(&zone, &owners, is_trial)?;
     genesis.zone_digest = zone.trie.root();
     files::write_json(out, &genesis)?;
@@ -153,6 +155,9 @@ pub fn run(options: Options) -> Result<()> {
         genesis.registrars[0].name
     ));
     backup::note_rights(&genesis);
+    for it in replaced {
+        note(format_args!("--registrars replaces the backup's key of {}", it.name));
+    }
     if options.timing.serial_period.is_none() && !genesis.serial_period.is_off() {
         say(format_args!(
             "the sites are far apart, so the serial rises once in {}: see docs/serial.md",
@@ -173,7 +178,7 @@ pub fn run(options: Options) -> Result<()> {
 pub(crate) fn assemble(
     origin: &Name,
     mut sites: Vec<SiteCard>,
-    Registrars { registrars, rights, .. }: Registrars,
+    Registrars { registrars, rights, revoked, .. }: Registrars,
     operators: Vec<Operator>,
     timing: &Timing,
 ) -> Result<Genesis> {
@@ -186,7 +191,7 @@ pub(crate) fn assemble(
         sites,
         registrars,
         operators,
-        rights,
+        rights: Rights { revoked, ..rights },
         heritage: None,
         algorithm: timing.algorithm.filter(|algorithm| *algorithm != Algorithm::Ed25519),
         serial_period: timing.serial_period.unwrap_or(SerialPeriod::suited_to(&settings)),

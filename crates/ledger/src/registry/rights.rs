@@ -23,6 +23,9 @@ pub struct Rights {
     pub default_limits: Limits,
     /// By the names of the registrars.
     pub keys: BTreeMap<String, KeyRights>,
+    /// Only in a genesis: the keys that were replaced before it. See [`Account::earlier_keys`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<Registrar>,
 }
 
 /// Those of one key.
@@ -130,6 +133,6 @@ impl RightsProof {
         // A cluster that began without a brake has no entry for it.
         let deletions = Some(DeletionLimit::of(books, None));
         let default_limits = Limits { deletions, ..Limits::read(books, Owner::REGISTRY) };
-        Some(Rights { default_limits, keys: keys.collect() })
+        Some(Rights { default_limits, keys: keys.collect(), revoked: Vec::new() })
     }
 }

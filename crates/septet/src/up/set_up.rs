@@ -60,6 +60,8 @@ pub(super) fn run(dir: &Dir, options: &Options, program: &Path) -> Result<(Genes
         )?,
     };
 
+    restored.check_version(owners.frame().into_iter().chain([&zone.frame]))?;
+
     dir.begin_set_up()?;
     let mut progress = Progress::new();
     progress.show("making keys", None);

@@ -26,6 +26,8 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     machine.write("zone", "@ 60 SOA a. b. 1 1 1 1 1\n@ NS a.\nink NS a.\npen NS a.\n");
     let mut up = machine.up(&format!("--dir c --zone zone --registrars 4 {options}"));
     machine.shell("cp c/genesis.json c/cluster.json .");
+    backup(&machine, "c");
+    machine.shell("cp c-backup/registrars older");
     for action in [
         "set-role r4 backend",
         "suspend r2",
@@ -64,14 +66,24 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     machine.fail(&format!("{genesis} --origin other."), "another zone");
     let revoked = machine.shell("ls c/registrars/Kr1.*.key");
     machine.fail(&format!("{genesis} --origin quill. --registrars {revoked}"), "had replaced");
+    let mixed = |command: &str| command.replace("c-backup/registrars", "older");
+    machine.fail(&mixed(&format!("{genesis} --origin quill.")), "of different exports");
+    machine.fail(&mixed(&format!("up --dir e {files} {options}")), "of different exports");
     machine.succeed("registrar keygen r2 --dir keys");
     let new_key = machine.shell("ls keys/*.key");
     machine.succeed(&format!("{genesis} --origin quill. --registrars {new_key}"));
-    let new = machine.json("new.json");
+    let mut new = machine.json("new.json");
+    let replaced = new["rights"].as_object_mut().unwrap().remove("revoked");
+    assert_eq!(replaced, Some(json!([saved["revoked"][0], saved["registrars"][1]])));
     assert_eq!((&new["rights"], kept(&saved, &new)), (&expected, [true, false, true, true, true]));
 
     let _up = machine.up(&format!("--dir d {files} {options}"));
     assert_eq!(backup(&machine, "d")["rights"], expected);
+    let again = format!("{} --origin quill.", genesis.replace("c-backup", "d-backup"));
+    let again = again.replace("new.json", "again.json");
+    for key in [&revoked, &machine.shell("ls c/registrars/Kr2.*.key")] {
+        machine.fail(&format!("{again} --registrars {key}"), "had replaced");
+    }
     let redirect =
         |name| machine.update("d", "r4", "", &format!("update add {name}.quill. 60 NS b.\nsend\n"));
     assert_eq!(["ink", "pen"].map(|it| redirect(it).code), [Some(0), Some(1)]);
