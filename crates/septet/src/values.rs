@@ -45,7 +45,7 @@ pub(crate) fn since(text: &str) -> Result<SystemTime> {
 const A_DATE: &str = "a date such as 2027-01-31, 2027-01-31T12:00:00Z or '2027-01-31 13:00+01:00'";
 
 /// RFC 3339, and the forms of `date` and of databases that are close to it. A plain day begins in UTC.
-fn date(text: &str) -> Result<SystemTime> {
+pub(crate) fn date(text: &str) -> Result<SystemTime> {
     let text = text.trim().to_ascii_uppercase();
     let (day, rest) = text.split_once(['T', ' ']).unwrap_or((&text, "00:00Z"));
     let Some(zone_at) = rest.find(['Z', 'U', '+', '-']) else {

@@ -75,7 +75,7 @@ impl LastChangesProof {
         for by in books::owners_with(&totals, books::HISTORY) {
             let IdleDeletions { names, dropped } = IdleDeletions::of(|key| totals.get(key), by);
             for (name, at) in names {
-                idle_deletions.entry(name).or_default().push(at);
+                idle_deletions.entry(name).or_default().push((by, at));
             }
             dropped_deletions.extend(dropped.map(|at| (by, at)));
         }
@@ -115,7 +115,7 @@ pub struct LastChanges {
     unread: Option<Moment>,
     pages: Pages,
     /// The [`IdleDeletions`] of all registrars.
-    idle_deletions: BTreeMap<[u8; 8], Vec<Moment>>,
+    idle_deletions: BTreeMap<[u8; 8], Vec<(Owner, Moment)>>,
     dropped_deletions: Vec<(Owner, Moment)>,
 }
 
@@ -160,10 +160,30 @@ impl LastChanges {
         may_own: impl Fn(Owner) -> bool,
         since: Since,
     ) -> Option<bool> {
+        self.find_idle_deletion(name, |_| true, may_own, since)
+    }
+
+    /// The same for the deletions of just one `registrar`.
+    pub fn has_deleted_while_free(
+        &self,
+        registrar: Owner,
+        name: &Name,
+        since: Since,
+    ) -> Option<bool> {
+        self.find_idle_deletion(name, |it| it == registrar, |it| it == registrar, since)
+    }
+
+    fn find_idle_deletion(
+        &self,
+        name: &Name,
+        counts: impl Fn(Owner) -> bool,
+        may_own: impl Fn(Owner) -> bool,
+        since: Since,
+    ) -> Option<bool> {
         let is_known = self
             .idle_deletions
             .get(&short_key(name.as_slice()))
-            .is_some_and(|it| it.iter().any(|at| since.covers(*at)));
+            .is_some_and(|it| it.iter().any(|(by, at)| since.covers(*at) && counts(*by)));
         let is_in_doubt =
             self.dropped_deletions.iter().any(|(by, at)| since.covers(*at) && may_own(*by));
         (is_known || !is_in_doubt).then_some(is_known)

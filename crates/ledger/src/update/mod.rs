@@ -26,6 +26,7 @@ pub(crate) use allowance::{glue_leaves, held_bytes, held_host_bytes, records_byt
 pub(crate) use directive::{Authority, Directory};
 pub use directive::{Directive, REGISTRY_AS_OWNER};
 pub(crate) use plan::Plan;
+pub use policy::is_allowed;
 pub(crate) use records::Record;
 pub use refusal::Refusal;
 pub use request::{Request, UpdateId, Verified, growth_claim};

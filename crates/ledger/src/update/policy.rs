@@ -172,6 +172,13 @@ fn check_record(
     }
 }
 
+/// Whether an update may add `record` to the zone `origin`, as far as its name and its data go.
+pub fn is_allowed(record: &septet_zone::Record, origin: &septet_zone::Name) -> bool {
+    let (name, rdata) = (record.name.as_slice(), &record.rdata[..]);
+    let record = Record { name, rtype: record.rtype, ttl: 0, rdata };
+    check_record(&record, &Records::default(), origin.as_slice(), Level::NEWEST).is_ok()
+}
+
 fn check_name(name: &[u8], origin: &[u8], level: Level) -> Result<(), Refusal> {
     Refusal::NotHostName.unless(is_host_name(name, origin))?;
     Refusal::NameLikeHash.unless(!legacy::updates::refuses_look_alike(level, name, origin))?;

@@ -150,8 +150,15 @@ impl Planner {
             false => Domain { owner: owner.clone(), records: wanted, holds: old.holds },
         };
         let undelegates = !new.records.is_empty() && !new.has_ns();
-        let change =
-            Change { name: name.clone(), old, new, undelegates, via: None, untouched_since: None };
+        let change = Change {
+            name: name.clone(),
+            old,
+            new,
+            undelegates,
+            via: None,
+            untouched_since: None,
+            freed_hosts: vec![],
+        };
         if let Some(obstacle) = self.sender.obstacle(&change, marks, false) {
             return Ok(obstacle.into());
         }

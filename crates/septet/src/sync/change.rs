@@ -26,6 +26,9 @@ pub(crate) struct Change {
     pub via: Option<String>,
     /// For [`Update::require_untouched`], since a later update may leave the name just as it was read.
     pub untouched_since: Option<(u64, Owner)>,
+    /// Its hosts that are registered names until an earlier update of the same plan deletes them. That
+    /// one requires them to be untouched, so this one cannot.
+    pub freed_hosts: Vec<Name>,
 }
 
 /// The most important thing that a change does.
@@ -142,6 +145,7 @@ impl Change {
             old,
             new,
             via: None,
+            freed_hosts: self.freed_hosts.clone(),
             ..*self
         })
     }
@@ -153,7 +157,8 @@ impl Change {
             // The history has an order for a host under the host's name.
             let kept = old.records.iter().filter(|_| requires_all_glue);
             let records = kept.chain(lacking(old, new)).chain(lacking(new, old));
-            for name in BTreeSet::from_iter(records.map(|it| &it.name).chain([name])) {
+            let hosts = records.map(|it| &it.name).filter(|it| !self.freed_hosts.contains(it));
+            for name in BTreeSet::from_iter(hosts.chain([name])) {
                 update.require_untouched(name, count, deleter);
             }
         }

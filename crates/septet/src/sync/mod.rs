@@ -14,6 +14,7 @@ pub(crate) mod send;
 #[cfg(test)]
 mod tests;
 pub(crate) mod watch;
+mod within_rules;
 pub(crate) mod zone;
 
 use crate::{

@@ -68,6 +68,15 @@ pub(crate) enum Obstacle {
          those before it is released"
     )]
     KeepsServers,
+    #[error(
+        "it had records or a TTL that no update may give it, so it gets back only what the rules allow"
+    )]
+    BeyondRules,
+    #[error(
+        "no update may give it any of its earlier name servers, so it is kept out of the DNS. Give it \
+         others, and then release it if it is on hold"
+    )]
+    NoAllowedServer,
     #[error("it has an owner and no records, so freeing it takes the operators' order")]
     KeepsOwner,
     #[error(
@@ -229,6 +238,11 @@ impl Plan {
                 .or((!is_ds_only && has_other_marks).then_some(Obstacle::OtherMarks))
                 .or((is_backend && hides_it).then_some(Obstacle::OfRegistry))
                 .or((is_backend && was_free).then_some(Obstacle::KeepsOwner));
+            let (new, beyond_rules) = match files.owners.is_as_exported() && !is_ds_only {
+                true => sender.within_rules(&old, new, zone.draft.origin()),
+                false => (new, None),
+            };
+            let rest = rest.or(beyond_rules);
             if old == new && rest.is_none() {
                 continue;
             }
@@ -248,6 +262,7 @@ impl Plan {
                 old,
                 new,
                 via,
+                freed_hosts: Vec::new(),
                 untouched_since,
             };
             let Change { name, old, new, .. } = &change;
@@ -353,6 +368,11 @@ pub(crate) fn in_rounds(changes: Vec<Change>) -> [Vec<Change>; 3] {
             _ => 1,
         };
         rounds[round].push(change);
+    }
+    let freed: HashSet<Name> = rounds[0].iter().map(|it| it.name.clone()).collect();
+    for Change { new, freed_hosts, .. } in &mut rounds[1] {
+        let hosts = new.records.iter().map(|it| &it.name);
+        freed_hosts.extend(hosts.filter(|it| freed.contains(*it)).cloned());
     }
     rounds
 }

@@ -61,7 +61,9 @@ fn since(changes: u64) -> Since {
 }
 
 pub(super) fn advance(change: &mut Change, changes: &LastChanges) {
-    let Change { name, old, new, untouched_since: Some((count, deleter)), .. } = change else {
+    let Change { name, old, new, untouched_since: Some((count, deleter)), freed_hosts, .. } =
+        change
+    else {
         return;
     };
     let is_untouched = |name| {
@@ -69,7 +71,7 @@ pub(super) fn advance(change: &mut Change, changes: &LastChanges) {
         [changes.has_changed(name, since(*count)), deleted] == [Some(false); 2]
     };
     let hosts = old.records.iter().chain(&new.records).map(|it| &it.name);
-    if hosts.chain([&*name]).all(is_untouched) {
+    if hosts.filter(|it| !freed_hosts.contains(it)).chain([&*name]).all(is_untouched) {
         *count = changes.stamp().changes.max(*count);
     }
 }

@@ -14,20 +14,21 @@ use crate::{
     sync::{
         CHANGED_LATER,
         change::Change,
-        plan::{Sender, in_rounds},
+        plan::{Obstacle, Sender, in_rounds},
         send::{self, Outcomes, fits},
         watch::Watch,
         zone::Domain,
     },
     text::date,
     update::{REFUSED, SAVED, UNKNOWN},
+    values,
 };
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::{Cluster, NameReader, RegistrarKey, operators};
 use septet_ledger::{
-    Level,
-    chain::{Author, Dated},
-    history::{LastChanges, Registrars},
+    Level, Role,
+    chain::{self, Author, Dated},
+    history::{LastChanges, Registrars, Since},
     names_proof::{Found, MAX_NAMES},
 };
 use septet_zone::{Claim, Name, Owner};
@@ -50,13 +51,13 @@ Exit status:
   2  the outcome of an update is unknown
   3  all are taken back but those that others have changed since, which are listed
 
-It is always safe to run it again.")]
+It is safe to run it again with the same date.")]
 pub struct Options {
     /// The registrar whose keys have made the changes
     #[arg(long, value_name = "REGISTRAR", value_parser = crate::registrar::parse_name)]
     by: String,
-    /// The first of them: a date such as 2027-01-31T12:00:00Z, or an age such as 2h
-    #[arg(long, value_name = "TIME", value_parser = crate::values::since)]
+    /// The first of them: a date such as 2027-01-31T12:00:00Z
+    #[arg(long, value_name = "DATE", value_parser = parse_since)]
     since: SystemTime,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
@@ -67,6 +68,15 @@ pub struct Options {
     /// Print each change, and send nothing
     #[arg(long)]
     dry_run: bool,
+}
+
+/// An age would mean a later date at each run, and what the registrar had done before that would pass
+/// for rightful.
+fn parse_since(text: &str) -> Result<SystemTime> {
+    let since_s = values::since(text)?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    values::date(text).ok().with_context(|| {
+        format!("an age moves on between runs. Give each of them --since {}", date(since_s))
+    })
 }
 
 #[derive(Default)]
@@ -150,6 +160,11 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
                 });
                 continue;
             }
+            if let Some(why) = owners_deletion(trail, [found, &undone], by, &proven) {
+                plan.left += 1;
+                progress.suspend(|| say(format_args!("left {shown}: {why}")));
+                continue;
+            }
             if let Some(other) = trail.other.as_ref().filter(|_| !is_all) {
                 plan.left += 1;
                 let what = if undone == *found { "" } else { " in part" };
@@ -160,7 +175,13 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
             if undone != *found {
                 match change_of([found, &undone], count, &now.registrars, &sender, &cluster.origin)
                 {
-                    Ok(change) => plan.changes.push(change),
+                    Ok((change, rest)) => {
+                        plan.changes.extend(Some(change).filter(|it| it.old != it.new));
+                        if let Some(why) = rest {
+                            plan.skipped += 1;
+                            progress.suspend(|| say(format_args!("skipped {shown}: {why}")));
+                        }
+                    }
                     Err(why) => {
                         plan.skipped += 1;
                         progress.suspend(|| say(format_args!("skipped {shown}: {why}")));
@@ -170,6 +191,31 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
         }
     }
     Ok((plan, proven))
+}
+
+/// Why the name stays if the owner that it is to get back may have deleted it too. That deletion has
+/// found the name free, so the chain lacks it.
+fn owners_deletion(
+    trail: &Trail,
+    [now, undone]: [&Found; 2],
+    by: Owner,
+    proven: &LastChanges,
+) -> Option<String> {
+    let owner = undone.owner.filter(|it| *it != by && undone != now)?;
+    let since = Since { changes: trail.deleted_at? + 1, time_s: u64::MAX };
+    let mut names = [&undone.name].into_iter().chain(undone.records.iter().map(|it| &it.name));
+    let found = names.find_map(|it| match proven.has_deleted_while_free(owner, it, since) {
+        Some(has) => has.then_some("has"),
+        None => Some("may have"),
+    })?;
+    Some(format!("{} {found} deleted it since", proven.registrars.name_of(owner)))
+}
+
+/// False also if the sites do not tell the role of the registrar with this `name`.
+fn is_ds_only(cluster: &Cluster, name: &str) -> bool {
+    let signer = crate::import::parse_name(name).ok();
+    let standing = signer.and_then(|it| operators::standing(cluster, &it));
+    standing.is_some_and(|it| it.registrar == name && it.role == Role::DsOnly)
 }
 
 /// Rule: it reads every change from the first that may be meant to the last, or fails. One that it
@@ -191,13 +237,14 @@ fn read_trails(
     if begins_late && chain.forgotten_until_s().is_none() {
         note("warning: changes from before the raise to level 9 cannot be taken back");
     }
+    let mut scanners = BTreeMap::new();
     for volume in volumes.iter().rev().skip_while(|it| !is_recent(it.latest_s)) {
         let changes = chain.changes(volume, None, &archive).with_context(|| {
             format!("no site gives the changes just before {}", date(volume.latest_s.into()))
         })?;
-        for Dated { time_ms, entry, .. } in changes {
+        for Dated { number, time_ms, entry, .. } in changes {
             if entry.by == Author::Registrar(by) && time_ms >= since_ms {
-                trails.entry(entry.name.clone()).or_default().note_own(&entry);
+                trails.entry(entry.name.clone()).or_default().note_own(&entry, number);
                 continue;
             }
             for name in entry.name.iter_suffixes().take(if is_of_lone_host(&entry) {
@@ -206,7 +253,14 @@ fn read_trails(
                 1
             }) {
                 if let Some(trail) = trails.get_mut(&name) {
-                    trail.note_other(&entry, proven.registrars.tell_author(entry.by));
+                    let author = proven.registrars.tell_author(entry.by);
+                    let is_scanner = match (entry.by, entry.what[0]) {
+                        (Author::Registrar(it), Some(chain::Change::Confirmed)) => {
+                            *scanners.entry(it).or_insert_with(|| is_ds_only(cluster, &author))
+                        }
+                        _ => false,
+                    };
+                    trail.note_other(&entry, author, is_scanner);
                 }
             }
         }
@@ -214,14 +268,15 @@ fn read_trails(
     Ok(trails)
 }
 
-/// From a name as it is, to what it is to become. `count` changes have been read.
+/// From a name as it is, to what it is to become. `count` changes have been read. Also tells why
+/// it falls short, if it does.
 fn change_of(
     sides: [&Found; 2],
     count: u64,
     registrars: &Registrars,
     sender: &Sender,
     origin: &Name,
-) -> Result<Change> {
+) -> Result<(Change, Option<Obstacle>)> {
     let [old, new] = sides.map(|Found { owner, marks, records, .. }| match owner {
         Some(owner) => Domain {
             owner: registrars.word_for(*owner).into(),
@@ -230,16 +285,18 @@ fn change_of(
         },
         None => Domain::default(),
     });
+    let (new, rest) = sender.within_rules(&old, new, origin);
     let change = Change {
         name: sides[0].name.clone(),
         undelegates: !new.owner.is_empty() && !new.has_ns() && sender.can_undelegate(),
         old,
         new,
         via: None,
+        freed_hosts: Vec::new(),
         untouched_since: Some((count, sides[1].owner.unwrap_or(Owner::REGISTRY))),
     };
     sender.obstacle(&change, sides[0].marks, true).map_or(Ok(()), Err)?;
     let update = change.in_one_update(origin, &|it| fits(it, origin, &sender.signer));
     ensure!(update.is_some(), "its change is too large for one update: restore it from an export");
-    Ok(change)
+    Ok((change, rest))
 }

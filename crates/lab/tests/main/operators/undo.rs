@@ -15,7 +15,7 @@ fn undo_takes_back_one_registrars_changes_and_show_proves_the_result() {
     let builder = Cluster::builder().sites(4).zone_text("quill.", &zone).registrars(3);
     let cluster = builder.args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r3").display());
-    let shell = shell.with("REGISTRAR", "r2").with("TIME", "1h");
+    let shell = shell.with("REGISTRAR", "r2").with("TIME", "2020-01-01T00:00:00Z");
     order(&shell, "set-role r2 backend");
     order(&shell, "set-role r3 backend");
     let show = |name: &str| {
@@ -94,7 +94,7 @@ fn undo_moves_a_cut_back_that_the_registrar_has_moved_up_or_down() {
     let builder = Cluster::builder().sites(4).zone_text("quill.", zone).registrars(3);
     let cluster = builder.args(["--refresh", "off"]).start();
     let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r3").display());
-    let shell = shell.with("REGISTRAR", "r1").with("TIME", "1h");
+    let shell = shell.with("REGISTRAR", "r1").with("TIME", "2020-01-01T00:00:00Z");
     order(&shell, "set-role r3 backend");
     let gone = ["a.up", "a.taken", "down"].map(|it| format!("update delete {it}.quill.\n"));
     cluster.save("r1", &gone.concat());
@@ -117,4 +117,95 @@ fn undo_moves_a_cut_back_that_the_registrar_has_moved_up_or_down() {
         let shown = shell.with("NAME", format!("{name}.quill.")).succeed(&step(GUIDE, "show"));
         assert!(shown.lines().any(|it| it == record), "{shown}");
     }
+}
+
+/// A cluster with these `records`, in which r2 has done the harm and r3 is the back end that undoes it.
+fn scene(records: &str) -> (Cluster, Shell) {
+    let zone = format!("quill. 60 SOA a. b. 1 60 60 60 60\nquill. 60 NS a.\n{records}");
+    let zone = format!("{zone}; septet: end of {} lines\n", zone.lines().count());
+    let builder = Cluster::builder().sites(4).zone_text("quill.", &zone).registrars(4);
+    let cluster = builder.args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r3").display());
+    let shell = shell.with("REGISTRAR", "r2").with("TIME", "2020-01-01T00:00:00Z");
+    order(&shell, "set-role r2 backend");
+    order(&shell, "set-role r3 backend");
+    (cluster, shell)
+}
+
+fn redirect(name: &str, server: &str) -> String {
+    format!("update delete {name}.quill. NS\nupdate add {name}.quill. 60 NS {server}.\n")
+}
+
+/// The `field` of what `show` says of `name`.
+fn shown(shell: &Shell, name: &str, field: &str) -> Value {
+    let command = step(GUIDE, "show") + " --json";
+    let printed = shell.with("NAME", format!("{name}.quill.")).succeed(&command);
+    serde_json::from_str::<Value>(&printed).unwrap()[field].take()
+}
+
+#[test]
+fn undo_minds_just_what_others_have_asked_for() {
+    let names = ["both", "twice", "scanned", "shop"].map(|it| format!("{it}.quill. 60 NS old.\n"));
+    let more = format!("scanned.quill. {DS}\nns.shop.quill. 60 A 192.0.2.1\n");
+    let (cluster, shell) = scene(&(names.concat() + &more));
+    order(&shell, "set-role r4 ds-only");
+    let records = |name| shown(&shell, name, "records");
+    let before = ["twice", "scanned", "shop", "phish"].map(records);
+
+    let gone =
+        ["both", "twice", "shop", "ns.shop"].map(|it| format!("update delete {it}.quill.\n"));
+    cluster.save("r2", &gone.concat());
+    cluster.save("r2", &["scanned", "ns.shop", "phish"].map(|it| redirect(it, "evil")).concat());
+    cluster.save("r1", "update delete both.quill.");
+    cluster.save("r4", &format!("update delete scanned.quill. DS\nupdate add scanned.quill. {DS}"));
+    order(&shell, "hold phish");
+    order(&shell, "release phish");
+    cluster.save("r2", "update delete phish.quill.");
+
+    shell.with("TIME", "1h").fail(&nth_step(RUNBOOK, "undo", 1), "Give each of them --since 20");
+    for count in [4, 0] {
+        let (code, printed) = shell.run(&nth_step(RUNBOOK, "undo", 1));
+        let expected = format!(
+            "left both.quill.: r1 has deleted it since\n\
+             {count} names to restore, 1 changed by others since"
+        );
+        assert!(code == Some(3) && printed.contains(&expected), "{printed}");
+        assert_eq!(["twice", "scanned", "shop", "phish"].map(records), before);
+    }
+    assert_eq!(records("both"), json!([]));
+}
+
+#[test]
+fn undo_and_sync_restore_what_the_rules_allow_of_imported_records() {
+    let many = String::from_iter((0..14).map(|it| format!("many.quill. 60 NS ns{it}.\n")));
+    let (cluster, shell) = scene(&format!(
+        "{many}ttl.quill. 1209600 NS old.\nodd.quill. 60 NS ns_1.\n\
+         ds.quill. 60 NS old.\nds.quill. 60 DS 1 13 200 00\n"
+    ));
+    shell.succeed(&step(RUNBOOK, "export"));
+    let steal = |it| format!("update delete {it}.quill.\n{}", redirect(it, "evil"));
+    for command in ["undo", "sync"] {
+        cluster.save("r2", &["many", "ttl", "odd", "ds"].map(steal).concat());
+        for nth in [0, 1] {
+            let (code, printed) = shell.run(&nth_step(RUNBOOK, command, nth));
+            assert!(code == Some(1) && printed.contains("4 skipped"), "{printed}");
+        }
+        let [many, ttl, ds] = ["many", "ttl", "ds"].map(|it| shown(&shell, it, "records"));
+        assert_eq!(many.as_array().unwrap().len(), 13);
+        assert_eq!(
+            [ttl, ds],
+            [json!(["ttl.quill. 604800 NS old."]), json!(["ds.quill. 60 NS old."])]
+        );
+        assert_eq!(shown(&shell, "odd", "state"), "held");
+        cluster.save("r3", "release odd.quill.");
+    }
+}
+
+/// It should be delegated again, but no update may name such a server.
+#[test]
+fn known_bug_2027_a_deleted_name_whose_only_server_is_no_host_name_stays_deleted() {
+    let (cluster, shell) = scene("odd.quill. 60 NS ns_1.\n");
+    cluster.save("r2", "update delete odd.quill.");
+    shell.fail(&nth_step(RUNBOOK, "undo", 1), "skipped odd.quill.: no update may give it");
+    assert_eq!(shown(&shell, "odd", "state"), "unregistered");
 }
