@@ -48,11 +48,10 @@ fn slowest_ms((options, plan): (String, String)) -> u64 {
 #[should_panic(expected = "updates are late")]
 fn known_bug_54_the_worst_plans_break_the_two_seconds_between_continents() {
     for seed in 1..=12 {
-        for (options, plan) in plans("beyond") {
-            let ms = slowest_ms((format!("--seed {seed} {options}"), plan));
-            assert!(ms <= 2_500, "it is worse than known: {ms} ms");
-            assert!(ms <= 2_000, "updates are late: {ms} ms");
-        }
+        let play = |(options, plan)| slowest_ms((format!("--seed {seed} {options}"), plan));
+        let ms = plans("beyond").into_iter().map(play).max().unwrap();
+        assert!(ms <= 2_500, "it is worse than known: {ms} ms");
+        assert!(ms <= 2_000, "updates are late: {ms} ms");
     }
 }
 
