@@ -10,7 +10,7 @@ It ran no real processes. Figures are the slowest update in ms, from single runs
 | Change | Verdict |
 |---|---|
 | The backstop's test of a chair that fills a registrar's share | As strict. It keeps its name in `overdue.rs`, and the chair is caught after three blocks, and not after 5 s |
-| `signers_that_are_behind_excuse_a_chair_in_a_crowd_...` | Rightly changed, with the rule. Its successors are `neither_slow_signers_nor_gaps_...` and `unsealed_work_that_fills_the_chairs_room_...`. The excuse now ends two blocks after the seal, and not 4 s after it. Two keys cannot earn it |
+| `signers_that_are_behind_excuse_a_chair_in_a_crowd_...` | Rightly changed, with the rule. Its successors are `neither_slow_signers_nor_gaps_...` and `unsealed_work_that_fills_the_chairs_room_...`. The excuse now ends two blocks after the seal, and not 4 s after it. **One case has no successor:** with only two registrars waiting, slow signers excused nothing beyond 5 s. Now a chair whose room is full is excused until the seal, whoever waits |
 | `only_a_chair_that_finalizes_other_blocks_starves_an_update` | As strict. `a_chair_that_finalizes_no_block_...` has one half, and `a_block_with_room_may_not_pass_it_over_...` the other |
 | The three together | They count blocks, so the bound in time now rests on two simulated tests. Those allow 2 s, but only up to 25 ms one way: see K98 below |
 | The outlet's tests | Stricter. They write the real vote in place of one byte, and keep every assertion |
