@@ -38,7 +38,7 @@ impl Scratch for ScratchFiles {
             shared_file::map_unlinked(file)
         };
         map().map(Bytes::from_owner).map_err(|error: io::Error| {
-            let advice = "set TMPDIR to a folder with 120 free bytes for each name";
+            let advice = "set TMPDIR to a folder with 150 free bytes for each name";
             io::Error::new(error.kind(), format!("{}: {error}: {advice}", folder.display()))
         })
     }
