@@ -369,6 +369,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "expected a record type")]
+    fn known_bug_h44_the_records_of_a_held_name_may_have_a_class() {
+        for class in ["", "IN"] {
+            import(ZONE, &format!("new r1 held | new.quill. 1 {class} NS a.\n")).unwrap();
+        }
+    }
+
+    #[test]
     fn marks_that_cannot_hold_are_refused_with_their_line() {
         for (line, expected) in [
             ("user r1 frozen", "but not `frozen`"),

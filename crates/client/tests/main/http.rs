@@ -554,6 +554,23 @@ fn a_names_history_has_every_saved_change_or_says_that_it_may_not() {
     assert_eq!(told(&[current, current, liar]), Some(2));
 }
 
+/// Only site 1 has the volume of the archive with the name's one change.
+#[test]
+#[should_panic(expected = "a change that one site has is left out")]
+fn known_bug_h22_a_history_that_lacks_what_one_site_tells_is_not_called_whole() {
+    let ports = [1, 2, 3, 4].map(|id| {
+        let event = Event { number: 0, time_s: 9, by: "r1".into(), what: "changed".into() };
+        let history = match id {
+            1 => History { since_s: 0, events: vec![event] },
+            _ => History { since_s: 10, events: Vec::new() },
+        };
+        let shown = (Sealed::at(4), serde_json::to_vec(&history).unwrap(), Sealed::at(4));
+        fenced_replica((id, 5), move |nonce| signed_fence(id, 1, Some(5), nonce), shown)
+    });
+    let (history, is_whole) = operators::history(&cluster(ports), &name("ink.quill")).unwrap();
+    assert!(!is_whole || history.events.len() == 1, "a change that one site has is left out");
+}
+
 /// Bug 1370. An order has lowered the limit from 9 to 1, and is done at sites 1 and 2.
 #[test]
 fn a_limit_that_was_just_set_is_not_outvoted_by_sites_that_lack_it() {

@@ -58,3 +58,40 @@ async fn tell(world: &World) -> Result<(), Violation> {
     }
     clients::wait_until_all_is_well(world).await
 }
+
+/// One link fails for 6 s, as many times as the seed says, with 3 s between.
+pub fn flapping(seed: u64) -> Outcome {
+    super::play(seed, Plot::Story(|world| Box::pin(tell_flapping(world))), None, None)
+}
+
+async fn tell_flapping(world: &World) -> Result<(), Violation> {
+    let [cut, between, too_long] = [6, 3, 2].map(Duration::from_secs);
+    let view = |site| world.warden(site).answering().expect("it runs").replica.exposed().view();
+    clients::wait_until_all_is_well(world).await?;
+    let back = world.time.now() + 2 * SETTLING + (cut + between) * world.seed as u32;
+    [6, 7].into_iter().for_each(|site| crash(world, site, Crash::Kill, back));
+    world.time.sleep(SETTLING).await;
+    for _ in 0..world.seed {
+        let end = world.time.now() + cut;
+        for (from, to) in CUTS[0] {
+            world.network.link(*from, *to, |link| link.cut_until = end);
+        }
+        let mut rose = UP.map(|_| (None, world.time.now()));
+        let mut longest = Duration::ZERO;
+        while world.time.now() < end {
+            for (site, (height, at)) in UP.into_iter().zip(&mut rose) {
+                let exposed = view(site).exposed.as_ref().map(|it| it.height());
+                if exposed != *height {
+                    (*height, *at) = (exposed, world.time.now());
+                }
+                longest = longest.max(world.time.now() - *at);
+            }
+            world.time.sleep(TICK).await;
+        }
+        if longest > too_long {
+            tracing::info!("a site waits long for a seal");
+        }
+        world.time.until(end + between).await;
+    }
+    Ok(())
+}

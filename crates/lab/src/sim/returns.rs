@@ -100,6 +100,18 @@ async fn tell_filling_in_turn(world: &World) -> Result<(), Violation> {
     Ok(())
 }
 
+/// The site loses power, and is down until `end`.
+fn empty_data_folder(world: &World, site: Site, end: Duration) {
+    faults::crash(world, site, Crash::PowerLoss, end);
+    world.checkers.borrow_mut().deletions.forget(site);
+    let mut warden = world.warden(site);
+    warden.note_damage(false);
+    let disk = &warden.machine.disk;
+    for name in disk.list("data/1").expect("it has run") {
+        disk.restore(&format!("data/1/{name}"), None);
+    }
+}
+
 /// Five sites come back with their keys and with empty data folders.
 pub fn with_empty_folders(seed: u64, delays: Delays) -> Outcome {
     play(seed, delays, |world| Box::pin(tell_empty_folders(world)))
@@ -107,21 +119,41 @@ pub fn with_empty_folders(seed: u64, delays: Delays) -> Outcome {
 
 async fn tell_empty_folders(world: &World) -> Result<(), Violation> {
     clients::wait_until_all_is_well(world).await?;
-    for site in 3..=7 {
-        faults::crash(world, site, Crash::PowerLoss, world.time.now() + 3 * SECOND);
-        world.checkers.borrow_mut().deletions.forget(site);
-        let mut warden = world.warden(site);
-        warden.note_damage(false);
-        let disk = &warden.machine.disk;
-        for name in disk.list("data/1").expect("it has run") {
-            disk.restore(&format!("data/1/{name}"), None);
-        }
-    }
+    (3..=7).for_each(|site| empty_data_folder(world, site, world.time.now() + 3 * SECOND));
     let has_zone = |site| world.warden(site).processes().any(|it| it.replica.stored().is_some());
     world.wait_for("the zone", || world.sites().all(has_zone)).await?;
     // Elsewhere the sites in an outage have 3 s to fetch each other's versions and pledges.
     if last_refusal(world, &[1, 2], 15 * SECOND).await > Some(3 * SECOND) {
         tracing::info!("the zone is dark");
+    }
+    Ok(())
+}
+
+/// Three sites come back with their keys and with empty data folders. With an odd seed, two others have
+/// been cut off for the 5 s before.
+pub fn beside_two_that_trail(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_two_that_trail(world)))
+}
+
+async fn tell_two_that_trail(world: &World) -> Result<(), Violation> {
+    clients::wait_until_all_is_well(world).await?;
+    let end = world.time.now() + 6 * SECOND;
+    measure::each_link(world, |from, to| {
+        if world.seed % 2 == 1 && from.min(to) <= 2 {
+            world.network.link(from, to, |link| link.cut_until = end);
+        }
+    });
+    world.time.until(end - SECOND).await;
+    (3..=5).for_each(|site| empty_data_folder(world, site, end));
+    world.time.until(end + SECOND).await;
+    let height = || world.checkers.borrow().durable.acknowledged_height();
+    // Blocks that were final before may yet be acknowledged.
+    let before = height() + 2;
+    while height() <= before && world.time.now() < end + 40 * SECOND {
+        world.time.sleep(SECOND).await;
+    }
+    if height() <= before {
+        tracing::info!("the three never rejoin");
     }
     Ok(())
 }

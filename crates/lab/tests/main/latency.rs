@@ -252,6 +252,24 @@ fn known_bug_71_the_zone_is_served_once_five_sites_with_empty_folders_have_fetch
     assert!(!shows(outcome, "the zone is dark"), "two sound sites are too few");
 }
 
+#[test]
+#[should_panic(expected = "updates have stopped")]
+fn known_bug_2002_three_emptied_sites_rejoin_beside_two_that_were_cut_off() {
+    let is_stuck = |seed| {
+        shows(sim::returns::beside_two_that_trail(seed, apart(25)), "the three never rejoin")
+    };
+    assert!(!is_stuck(0), "the control");
+    assert!(![1, 3, 5, 7].into_iter().any(is_stuck), "updates have stopped");
+}
+
+#[test]
+#[should_panic(expected = "the relay comes late")]
+fn known_bug_2003_a_link_that_flaps_beside_two_dead_sites_is_relayed_as_soon_as_at_first() {
+    let is_late = |cuts| shows(sim::cut_link::flapping(cuts), "a site waits long for a seal");
+    assert!(!is_late(1), "the control");
+    assert!(!(6..=7).any(is_late), "the relay comes late");
+}
+
 /// Bug 123. The odd seeds have an old disk, and these three showed it under rotating leaders.
 #[test]
 fn a_far_site_with_an_old_disk_refuses_nothing_from_5_s_after_its_start() {

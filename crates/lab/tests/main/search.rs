@@ -55,6 +55,22 @@ fn known_bug_54_the_worst_plans_break_the_two_seconds_between_continents() {
     }
 }
 
+/// About one seed in nine shows it, and which ones changes with every schedule. The first ends the test.
+#[test]
+#[should_panic(expected = "an update is late")]
+fn known_bug_h34_random_faults_keep_the_two_seconds_between_continents() {
+    let map = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/world.csv");
+    for seed in 982_000_009..982_000_200 {
+        let (have_held, output) =
+            sim(&format!("--seed {seed} --clock timekeeper"), ["--delays", map]);
+        assert!(
+            !output.contains("P5 is broken: an update has waited"),
+            "an update is late: {output}"
+        );
+        assert!(have_held, "{output}");
+    }
+}
+
 #[test]
 fn the_plans_of_earlier_searches_keep_the_two_seconds_between_continents() {
     let slowest_ms = Vec::from_iter(plans("late").into_iter().map(slowest_ms));

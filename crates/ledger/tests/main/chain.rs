@@ -65,6 +65,18 @@ fn a_change_has_its_author_and_what_was_before_and_after() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a served record is listed as deleted")]
+fn known_bug_h26_an_order_that_frees_a_name_lists_no_record_below_it_as_deleted() {
+    let mut it = Registry::of(Level::NEWEST, "co TXT x\na.co NS a.\n");
+    set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
+    set(&mut it.log, "www.co.quill.", "A", &["192.0.2.7"]).unwrap();
+    it.order(Verb::Disown, &["co"]).unwrap();
+    assert!(exists(&it.log, "www.co"));
+    let entry = changes(&it).pop().unwrap().entry;
+    assert_eq!(entry.before.records, entry.after.records, "a served record is listed as deleted");
+}
+
 fn loaded(it: &Registry) -> State {
     let (version, cluster) = (&it.log.versions.last().unwrap().0, &it.log.cluster);
     let tries = [version.state().zone.clone(), version.state().books.clone()];

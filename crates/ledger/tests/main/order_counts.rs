@@ -263,6 +263,50 @@ fn an_order_undoes_no_newer_one_of_another_kind() {
 }
 
 #[test]
+#[should_panic(expected = "all three older orders take effect")]
+fn known_bug_h18_an_older_order_deletes_or_frees_no_name_after_a_newer_one_about_it() {
+    let records = |label: &str, rtype: &str, data: &[&str]| Action::SetRecords {
+        name: format!("{label}.quill."),
+        rtype: rtype.into(),
+        ttl: 60,
+        data: data.iter().map(|it| it.to_string()).collect(),
+    };
+    let scenes = [
+        (records("ink", "NS", &[]), vec![names(Verb::Lock, "ink")]),
+        (records("ink", "NS", &[]), vec![records("ns.ink", "A", &["192.0.2.2"])]),
+        (
+            Action::Disown { name: "co.quill.".into() },
+            vec![records("www.co", "A", &["192.0.2.3"]), records("www.co", "A", &[])],
+        ),
+    ];
+    let takes_effect = scenes.map(|(older, newer)| {
+        let log = &mut Registry::of(Level::NEWEST, "ink NS ns.ink\nns.ink A 192.0.2.1\n").log;
+        let scene = [move_to("ink", None), records("co", "TXT", &["x"]), records("co", "TXT", &[])];
+        scene.iter().for_each(|it| carry_out(log, it));
+        let kept = bound(log, &older);
+        newer.iter().for_each(|it| carry_out(log, it));
+        submit(log, kept).is_ok()
+    });
+    assert_ne!(takes_effect, [true; 3], "all three older orders take effect");
+    assert_eq!(takes_effect, [false; 3]);
+}
+
+#[test]
+#[should_panic(expected = "both kept orders take effect")]
+fn known_bug_h18_a_kept_freeze_or_thaw_undoes_no_later_order() {
+    let (freeze, thaw) = (Action::Freeze, Action::Thaw);
+    let scenes = [(&freeze, vec![&freeze, &thaw]), (&thaw, vec![&freeze])];
+    let takes_effect = scenes.map(|(older, newer)| {
+        let log = &mut Log::serving(1, 1);
+        let kept = bound(log, older);
+        newer.into_iter().for_each(|it| carry_out(log, it));
+        submit(log, kept).is_ok()
+    });
+    assert_ne!(takes_effect, [true; 2], "both kept orders take effect");
+    assert_eq!(takes_effect, [false; 2]);
+}
+
+#[test]
 fn a_raise_succeeds_for_a_level_that_is_reached_and_changes_nothing() {
     let mut log = Log::serving(1, 0);
     for level in (6..=Level::NEWEST.0).map(Level) {

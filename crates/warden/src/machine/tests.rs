@@ -474,6 +474,20 @@ fn a_stopped_replica_returns_if_its_cold_candidate_finds_no_source() {
 }
 
 #[test]
+#[should_panic(expected = "both fetch the zone")]
+fn known_bug_2004_a_replica_with_an_emptied_folder_ends_once_its_candidate_fetches() {
+    let (mut site, _) = Site::with(POLICY, &[1], 1);
+    site.on(Event::Exited(1, Exit::Unfit));
+    site.hear(2, &[NoSource]);
+    site.wait_s(1);
+    site.hear(2, &[Fetching]);
+    site.wait_s(1);
+    let runs = |number| site.0.replicas().any(|it| it.number == number && it.run.is_some());
+    assert!(runs(2));
+    assert!(!runs(1), "both fetch the zone");
+}
+
+#[test]
 fn a_replica_whose_files_are_gone_is_replaced_at_once_and_runs_on_meanwhile() {
     for stop_first in [false, true] {
         let mut site = Site::serving(Policy { stop_first, ..POLICY });

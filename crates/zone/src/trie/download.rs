@@ -205,4 +205,18 @@ mod tests {
         let length_bytes = trie.chunk_bytes(Prefix::ALL) as u64;
         assert_eq!(taken(&[Row { prefix: Prefix::ALL, hash: trie.root(), length_bytes }]), None);
     }
+
+    /// A row with a whole key as its prefix takes a hash for each bit. An honest table is nearly full.
+    #[test]
+    #[should_panic(expected = "a false table is costly")]
+    fn known_bug_h6_a_false_table_costs_a_few_hashes_for_each_row() {
+        let rows = Vec::from_iter((0..=u8::MAX).map(|byte| Row {
+            prefix: Prefix::new(&[byte; 20], crate::trie::KEY_BITS),
+            hash: [1; 32],
+            length_bytes: 1,
+        }));
+        let mut hashes = 0;
+        add_up(Prefix::ALL, &mut rows.as_slice(), &mut |_| hashes += 1);
+        assert!(hashes <= 16 * rows.len(), "a false table is costly: {hashes} hashes");
+    }
 }

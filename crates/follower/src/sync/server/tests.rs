@@ -70,6 +70,22 @@ fn a_caller_that_goes_on_to_follow_steps_keeps_no_version_in_memory() {
     });
 }
 
+/// After a rescue, a lost site learns from this exchange that its cluster has a successor.
+#[test]
+#[should_panic(expected = "it learns of no successor")]
+fn known_bug_h23_a_site_of_another_release_may_ask_for_seals() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, _) = serve(&ctx).await;
+        let seal = Box::new(server.transfers.chain.sealed.get().unwrap().seal().clone());
+        let is_heard = |greeting| server.open((greeting, Request::Seals(seal.clone()))).is_ok();
+        let mut greeting = server.transfers.node.cluster.greeting();
+        assert!(is_heard(greeting) && is_heard(Log::new(2, 0).cluster.greeting()));
+        // What a site of 0.2.0 sends.
+        *greeting.last_chunk_mut().unwrap() = [7, 0, 8, 0];
+        assert!(is_heard(greeting), "it learns of no successor");
+    });
+}
+
 #[test]
 fn connections_that_were_left_behind_give_way() {
     deterministic::Runner::default().start(|ctx| async move {

@@ -142,6 +142,19 @@ fn so_does_a_later_order() {
     assert_eq!((changes(&found), skipped(&found)), (vec![], later));
 }
 
+/// The zone file still delegates the name, and the owners file has it held.
+#[test]
+#[should_panic(expected = "the run fails")]
+fn known_bug_h44_a_hold_between_the_two_dumps_counts_as_a_later_change() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    let stamp = it.last_changes().stamp();
+    it.script("hold a~");
+    let owners = format!("{stamp}\na r1 held=backend | a.quill. 60 NS a.\n");
+    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}"), Some(&owners)).unwrap();
+    let obstacles = Vec::from_iter(skipped(&found).into_iter().map(|it| it.1));
+    assert_eq!(crate::sync::status(&obstacles), 3, "the run fails");
+}
+
 fn changes_in_a_restored_cluster(older_file: impl Fn(String) -> String) -> Vec<String> {
     let mut it = Registry::new(Level::NEWEST, NAMES);
     let [monday, _] = it.export();
