@@ -29,6 +29,11 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 
 ## All decisions
 
+**Level 10**
+
+- [level-10](level-10.md): what it changes, and what commit 82180db4 stored.
+- [review-of-changed-tests-at-level-10](review-of-changed-tests-at-level-10.md): the check of the tests that changed since that commit.
+
 **Since release 0.2.0**
 
 - [one-live-level](one-live-level.md): old rules in one folder, and a cluster that raises its own level.
@@ -795,3 +800,61 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1219](bug-1219-told-to-serve-backs-others.md): a withdrawn site with `serve_stale` made others deny saved names.
 - [Bug 1316](bug-1316-nothing-found-and-nothing-said.md): a second founding that found nothing of the first did not say so.
 - [Bug 1202](bug-1202-stop-first-takes-a-needed-vote.md): `stop_first` took a replica that the cluster needed. Also bug 1203.
+- [Bug 2001](bug-2001-deadlock-behind-the-horizon.md): five sound sites never saved an update again.
+- [Bug 2002](bug-2002-no-rejoin-beside-two-that-trail.md): three emptied sites never rejoin beside two that were behind.
+- [Bug 2003](bug-2003-flapping-link.md): a link that flaps beside two dead sites is relayed after 5 s.
+- [Bug 2004](bug-2004-emptied-site-fetches-twice.md): an emptied site fetches the zone twice, and fills its disk.
+- [Bug 2005](bug-2005-scratch-room.md): the import needed more scratch room than the manual said.
+- [Bug 2010](bug-2010-follow-undoes-a-takedown-after-a-stop.md): a zone that `follow` had stopped made it undo another key's deletion.
+- [Bug 2011](bug-2011-follow-undoes-others-after-a-restore.md): `follow` undid other keys' updates in a cluster that was founded on a backup.
+- [Bug 2012](bug-2012-follow-undoes-a-release.md): `follow` deleted a name within 5 s of its release.
+- [Bug 2013](bug-2013-follow-misses-a-name-silently.md): `follow` neither made nor listed delegations below a held or empty name.
+- [Bug 2014](bug-2014-follow-misses-a-restore.md): after a busy primary was restored, the cluster differed from it for good.
+- [Bug 2015](bug-2015-follow-cannot-take-a-large-zone-from-knot.md): `follow` never got a second AXFR of 4 million names from Knot.
+- [Bug 2016](bug-2016-follow-takes-the-last-ttl.md): of unequal TTLs in an RRset, `follow` takes the last.
+- [Bug 2020](bug-2020-undo-brings-a-thiefs-data-back.md): `undo` brought a thief's data back.
+- [Bug 2021](bug-2021-undo-revives-a-deleted-name.md): `undo` revived a name that its owner had deleted.
+- [Bug 2022](bug-2022-undo-with-an-age.md): the same `undo`, run again, reinstated the mistake.
+- [Bug 2023](bug-2023-second-restore-revives-a-key.md): a second restore let a revoked key back in.
+- [Bug 2024](bug-2024-registrars-of-another-backup.md): a restore took the `registrars` of another backup.
+- [Bug 2025](bug-2025-undo-stopped-by-a-scanner.md): a scanner that changed nothing stopped an `undo`.
+- [Bug 2026](bug-2026-undo-trips-over-its-own-deletion.md): `undo` tripped over its own deletion.
+- [Bug 2027](bug-2027-imported-records-stop-an-undo.md): imported records stopped an `undo`.
+- [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
+- [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
+- [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.
+- [Bug H4](bug-h4-held-glue-and-the-quota.md): held glue evaded the quota, and a full zone took no deletions.
+- [Bug H5](bug-h5-glue-of-a-provider.md): 4,000 queries a second took a whole query thread.
+- [Bug H6](bug-h6-false-table.md): a false table holds an export up.
+- [Bug H7](bug-h7-slow-start-with-notify.md): with `notify`, a start took a minute.
+- [Bug H8](bug-h8-dead-witness-fills-the-disk.md): recoveries beside a witness that was away filled the disk.
+- [Bug H9](bug-h9-missing-card.md): a site without its public card overlooked its witness.
+- [Bug H10](bug-h10-records-of-a-provider.md): a provider could pass its limit of 8,192 records.
+- [Bug H11](bug-h11-guard-at-older-sites.md): a new guard at sites of 0.2.0 says NOERROR for a change that is not made.
+- [Bug H12](bug-h12-unmounted-witness.md): an unmounted witness moved to the system disk.
+- [Bug H13](bug-h13-mirror-takes-itself-for-a-trial.md): a mirror beside its site took itself for a trial.
+- [Bug H14](bug-h14-clock-hides-a-pause.md): a coarse or stepped timekeeper hid a pause.
+- [Bug H15](bug-h15-forgotten-pause.md): a missed pause was forgotten on a full disk.
+- [Bug H16](bug-h16-own-address-as-timekeeper.md): the machine's own second address passed as a timekeeper.
+- [Bug H17](bug-h17-retire-key-misses-a-server.md): `retire-key` missed a server of the parent.
+- [Bug H18](bug-h18-older-orders.md): an older order takes effect after a newer one.
+- [Bug H19](bug-h19-capital-m-is-a-month.md): `--refresh 10M` was ten months.
+- [Bug H20](bug-h20-sound-settings-rejected.md): a warden rejected sound settings.
+- [Bug H21](bug-h21-stale-secondary.md): a guard calls a stale secondary up to date.
+- [Bug H22](bug-h22-lost-history.md): the history of changes is lost, or is told in part.
+- [Bug H23](bug-h23-lost-sites-of-another-release.md): after a rescue, lost sites of another release deny saved names.
+- [Bug H24](bug-h24-stale-signature.md): one hostile site gets a stale signature through a `fresh` guard.
+- [Bug H25](bug-h25-guards-old-serial.md): in an outage, a guard's marked denial shows an old serial.
+- [Bug H26](bug-h26-log-of-a-freed-name.md): `log` lists served records as deleted.
+- [Bug H27](bug-h27-last-replies.md): a handover cuts the delayed replies to `nsupdate` short.
+- [Bug H28](bug-h28-one-key-fills-the-table.md): one registrar slows every other's `nsupdate` to one update a second.
+- [Bugs H34 and H29](bug-h34-late-after-faults.md): between continents, updates are late around faults.
+- [Bugs H38 to H47](bug-h38-status-and-runbooks.md): gaps in the status, the alerts and the runbooks.
+- [Bug H41](bug-h41-no-command-for-orders.md): after the upgrade's first step, operators could freeze a cluster and not thaw it.
+- [Bug H43](bug-h43-slow-or-throttled-timekeeper.md): a slow or throttled timekeeper escaped its alert.
+- [Bugs H48 and H26](bug-h48-ordinary-arguments.md): ordinary arguments were refused, or read as something else.
+- [Bug H49](bug-h49-waits-add-up.md): the waits of one name's updates add up.
+- [Bug K13](bug-k13-mirror-never-learns-of-a-pause.md): a mirror never learnt of a pause that it had missed.
+- [Bug K89](bug-k89-vote-not-on-disk.md): an engine sent votes that its journal no longer had.
+- [Bug K90](bug-k90-starved-registrar.md): a hostile chair starved a registrar.
+- [A bug without a number](bug-vote-beside-a-missing-witness.md): a restarted replica voted while its witness was missing.
