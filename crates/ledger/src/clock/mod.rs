@@ -198,7 +198,8 @@ impl Clock {
     /// Voters refuse a date that is over a day early. So an uptime is false if it puts the steady
     /// time beyond this, which would make the date of its own `block` that early.
     fn most_steady_ms(&self, block: &Block) -> u64 {
-        self.steady_ms + (block.time_ms + MAX_DATE_STEP_MS).saturating_sub(self.expected_ms)
+        let latest_ms = block.time_ms.saturating_add(MAX_DATE_STEP_MS);
+        self.steady_ms.saturating_add(latest_ms.saturating_sub(self.expected_ms))
     }
 
     /// The reckoned date, or that of a jump which may be a power cut. Nothing that has expired by it

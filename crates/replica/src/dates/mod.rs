@@ -154,7 +154,11 @@ impl Dates {
         let date_ms = self.node.date_ms();
         // The log goes back only for a step of the clocks, and not for their usual differences.
         let is_just_behind = date_ms <= parent_ms && parent_ms - date_ms <= MAX_CLOCK_SKEW_MS;
-        if is_just_behind || !self.may_follow(date_ms, mandates) { parent_ms + 1 } else { date_ms }
+        if is_just_behind || !self.may_follow(date_ms, mandates) {
+            parent_ms.saturating_add(1)
+        } else {
+            date_ms
+        }
     }
 
     /// Gives this replica's own block its times. It is emptied while the log has yet to learn of a stall.
@@ -192,8 +196,9 @@ impl Dates {
     /// An empty one, as this replica would make it now.
     fn own_block(&self, time_ms: u64) -> Block {
         let (leader, uptime_ms, boot_id) = (self.node.site, self.node.uptime_ms(), self.boot_id());
-        let is_later =
-            |it: &ClockEvidence| it.date_ms.max(it.latest.date_ms) > time_ms + MAX_CLOCK_SKEW_MS;
+        let is_later = |it: &ClockEvidence| {
+            it.date_ms.max(it.latest.date_ms) > time_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+        };
         let witness = Some(self.witness().0).filter(is_later);
         Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }
     }
@@ -227,7 +232,7 @@ impl Dates {
     pub fn accepts_date(&self, block: &Block, parent_ms: u64) -> bool {
         let date_ms = self.node.date_ms();
         // A hostile leader can put the log ahead by the whole skew, and the next one builds on that.
-        let is_least_step = block.time_ms == parent_ms + 1;
+        let is_least_step = parent_ms.checked_add(1) == Some(block.time_ms);
         let is_timely = is_near(block.time_ms, date_ms)
             || (is_least_step && is_near(block.time_ms, date_ms + MAX_CLOCK_SKEW_MS));
         let shows_stall =

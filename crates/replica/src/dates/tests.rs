@@ -60,6 +60,20 @@ fn after_a_stop_signatures_expire_by_a_date_that_the_next_seal_would_have() {
     assert_eq!(replica.dates.expiry_time_s(), Some(sealed_s + 30 * 86_400));
 }
 
+/// A chair builds on its own block before anybody has judged that block's date.
+#[test]
+fn a_parent_with_the_last_date_of_all_ends_no_process() {
+    for parent_ms in [u64::MAX, u64::MAX - 1] {
+        let ((right, _), mut block) = (after_a_stop(0), Block::default());
+        assert!(right.dates.stamp(&mut block, parent_ms));
+        assert_eq!(block.time_ms, right.node.date_ms());
+        // A site that may not give its own date tries the least step.
+        let (ahead, _) = after_a_stop(30 * DAY_MS);
+        assert!(!ahead.dates.stamp(&mut block, parent_ms));
+        assert_eq!(block.time_ms, u64::MAX);
+    }
+}
+
 /// Bug 1090.
 #[test]
 fn signatures_expire_in_the_first_seconds_after_the_last_seal_too() {
