@@ -18,12 +18,14 @@
 mod builder;
 mod elsewhere;
 mod guard;
+mod kept;
 mod ports;
 mod process;
 mod up;
 
 pub use builder::{Builder, executable};
 pub use guard::Guard;
+pub(crate) use kept::Kept;
 pub use ports::Ports;
 pub use process::Process;
 
@@ -73,7 +75,7 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
 /// Kills all that this process has started, and removes `dir`: for an exit that drops nothing.
 pub(crate) fn abandon(dir: &Path) {
     let family = Process::find(std::process::id()).map(Process::family).unwrap_or_default();
-    up::kill(family.get(1..).unwrap_or_default());
+    kept::kill(family.get(1..).unwrap_or_default());
     let _ = fs::remove_dir_all(dir);
 }
 

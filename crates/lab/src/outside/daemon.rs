@@ -1,21 +1,19 @@
 //! A server in a folder and on a port of its own, which ends with its owner.
 
-use crate::cluster::{PATIENCE, Ports, Process, poll};
-use nix::sys::signal::Signal;
+use crate::cluster::{Kept, PATIENCE, Ports, poll};
 use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr},
     path::Path,
     process::{Command, Stdio},
-    sync::mpsc,
-    thread::{self, JoinHandle},
+    thread,
 };
 use tempfile::TempDir;
 
 pub(super) struct Daemon {
     program: &'static str,
-    process: Process,
-    keeper: Option<JoinHandle<()>>,
+    // Dropped before its ports and its folder.
+    server: Kept,
     ports: Ports,
     dir: TempDir,
 }
@@ -39,15 +37,7 @@ impl Daemon {
         command.args(["--pdeathsig", "KILL", program]).args(args).arg("-c").arg(config);
         command.env("PATH", format!("{path}:/usr/sbin")).stdin(Stdio::null());
         command.stdout(log.try_clone().expect("a descriptor")).stderr(log);
-        let (tell_started, started) = mpsc::channel();
-        // The kernel ends the server with the thread that started it, so that one only waits.
-        let keeper = thread::spawn(move || {
-            let mut child = command.spawn().expect("setpriv is installed");
-            let _ = tell_started.send(Process::find(child.id()));
-            let _ = child.wait();
-        });
-        let process = started.recv().ok().flatten().expect("the server has started");
-        Self { program, process, keeper: Some(keeper), ports, dir }
+        Self { program, server: Kept::spawn(command).expect("setpriv is installed"), ports, dir }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -64,7 +54,7 @@ impl Daemon {
 
     pub fn wait_until_ready(&self, is_ready: impl Fn() -> bool) {
         let ready = poll(PATIENCE, || {
-            assert!(self.process.is_alive(), "{} has ended", self.program);
+            assert!(self.server.process().is_alive(), "{} has ended", self.program);
             is_ready().then_some(())
         });
         assert!(ready.is_some(), "{} was not ready after {PATIENCE:?}", self.program);
@@ -73,8 +63,6 @@ impl Daemon {
 
 impl Drop for Daemon {
     fn drop(&mut self) {
-        let _ = self.process.signal(Signal::SIGKILL);
-        self.keeper.take().map(JoinHandle::join);
         if thread::panicking() {
             eprintln!("---- the log of {}\n{}", self.program, self.log());
         }
