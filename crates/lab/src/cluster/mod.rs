@@ -101,6 +101,7 @@ impl Launch {
             command.stderr(File::options().create(true).append(true).open(log)?);
         }
         Up::start(command, self.patience)
+            .inspect_err(|_| drop(septet_testing::keep_logs(self.dir.path())))
             .map_err(|e| anyhow::anyhow!("{e:#}\n{}", self.log_tails()))
     }
 
@@ -423,6 +424,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if thread::panicking() {
             eprintln!("{}", self.log_tails());
+            septet_testing::keep_logs(self.dir());
         }
     }
 }

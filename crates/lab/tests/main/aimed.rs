@@ -10,7 +10,7 @@ use septet_lab::sim::{
 /// The sample has about this many cases of each scenario.
 const SAMPLE: usize = 30;
 
-/// The sample must reach each of these.
+/// The sample, or the cases after it, must reach each of these.
 const RARE: [&str; 9] = [
     "a candidate is given up for another: it has failed",
     "a chore fails",
@@ -29,17 +29,23 @@ fn a_sample_of_every_scenario_keeps_every_promise() {
     let mut cases = search.cases();
     // Neighbours in the list differ in a regular way, which a fixed stride could fall in with.
     cases.sort_by_cached_key(|case| *blake3::hash(case.to_string().as_bytes()).as_bytes());
-    let of = |scenario| cases.iter().filter(move |case| case.scenario == scenario).take(SAMPLE);
-    let sample = Scenario::value_variants().iter().flat_map(|scenario| of(*scenario).copied());
-    let (mut failures, mut reached) = (Vec::new(), Tally::new());
-    search.sweep(sample, |case, outcome| {
-        failures.extend(outcome.violation.map(|it| format!("septet-lab sim --case {case}: {it}")));
-        reached.extend(outcome.tally);
-        true
+    let cases = &cases;
+    let sample = |number| {
+        let of = move |scenario| cases.iter().filter(move |case| case.scenario == scenario);
+        let part = move |scenario: &Scenario| of(*scenario).skip(number * SAMPLE).take(SAMPLE);
+        Scenario::value_variants().iter().flat_map(part).copied()
+    };
+    crate::simulation::expect_events(&RARE, sample(0), (1..4).flat_map(sample), |cases| {
+        let (mut failures, mut reached) = (Vec::new(), Tally::new());
+        search.sweep(cases, |case, outcome| {
+            let failure = outcome.violation.map(|it| format!("septet-lab sim --case {case}: {it}"));
+            failures.extend(failure);
+            reached.extend(outcome.tally);
+            true
+        });
+        assert!(failures.is_empty(), "{failures:#?}");
+        reached
     });
-    assert!(failures.is_empty(), "{failures:#?}");
-    let missed: Vec<_> = RARE.iter().filter(|event| !reached.contains_key(**event)).collect();
-    assert!(missed.is_empty(), "no case reached {missed:#?}");
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn under_attack(clock: &str, plan: &str) -> Value {
 
 #[test]
 fn seeds_keep_every_promise_between_sites_at_uneven_distances() {
-    let new = u64::from(rand::random::<u32>());
+    let [new, ..] = septet_testing::new_seeds();
     for seeds in ["0..6".into(), format!("{new}..{}", new + 2)] {
         let options = format!("--seeds {seeds} --serial-period 2s");
         let (have_held, output) = sim(SMALL_MAP, &options, None);

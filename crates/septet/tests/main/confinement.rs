@@ -16,6 +16,7 @@ use nix::{
     },
     unistd::Pid,
 };
+use septet_testing::needs;
 use septet_warden::{Folder, Gap, confine, confine_to_reading};
 use std::{
     fs::{self, File, Permissions},
@@ -259,8 +260,8 @@ fn sockets_of(replica: i32, kind: rustix::net::SocketType) -> Vec<OwnedFd> {
 #[test]
 fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up() {
     use rustix::net::*;
-    if !nix::unistd::geteuid().is_root() {
-        return eprintln!("skipped: only root can take a replica's descriptors");
+    if !needs("root, to take a replica's descriptors", nix::unistd::geteuid().is_root()) {
+        return;
     }
     let (ports, machine) = (Ports::claim(), Machine::new());
     let _up = machine.up(&format!("--dir c --sites 4 --refresh off --port {}", ports.base));
@@ -295,8 +296,8 @@ fn a_connection_that_a_replica_leaves_in_its_hatch_does_not_hold_its_warden_up()
 /// long for the neighbour instead, until the thief's process has ended.
 fn recover_beside_a_locked_socket(pid_file: &str) {
     use rustix::net::*;
-    if !nix::unistd::geteuid().is_root() {
-        return eprintln!("skipped: only root can take a replica's descriptors");
+    if !needs("root, to take a replica's descriptors", nix::unistd::geteuid().is_root()) {
+        return;
     }
     let machine = Machine::new();
     let script = "ip link set lo up; ip link add v0 type veth peer name v1

@@ -76,8 +76,9 @@ fn start_service(site: &Host) {
 
 /// Segments need the unit's `LimitMEMLOCK`, which only a real systemd sets, or else root.
 fn keep_zone_in_segments(site: &Host) {
-    if env::var(SERVICE_UID).unwrap() == "0" {
-        return eprintln!("no segments: only root can lock them in memory");
+    let is_root = env::var(SERVICE_UID).unwrap() != "0";
+    if !septet_testing::needs("root, to lock segments in memory", is_root) {
+        return;
     }
     site.run(
         "systemctl stop septet; chown -R root /var/lib/septet*

@@ -177,6 +177,14 @@ impl Machine {
     }
 }
 
+impl Drop for Machine {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            septet_testing::keep_logs(self.0.path());
+        }
+    }
+}
+
 /// A command in the background. Dropping it kills it, and waits for all that it started.
 pub struct Running {
     child: Child,

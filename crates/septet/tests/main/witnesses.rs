@@ -2,6 +2,7 @@
 
 use crate::harness::{Machine, Ports, repository, wait_for};
 use septet_ledger::Watermark;
+use septet_testing::needs;
 use septet_warden::{Config, Folder, witness::WitnessFile};
 use std::fs;
 
@@ -56,8 +57,10 @@ fn a_site_is_not_made_with_a_witness_in_memory_on_an_overlay_or_beside_its_folde
 fn nor_with_one_that_its_disk_or_memory_holds_or_that_a_restored_kernel_would_misread() {
     let has_tools = "PATH=$PATH:/usr/sbin; command -v mkfs.btrfs && test -w /dev/loop-control";
     let may_mount = Machine::new().shell(&format!("({has_tools}) >/dev/null && echo yes || true"));
-    if may_mount.is_empty() || !["ext4", "xfs"].contains(&scratch_kind().as_str()) {
-        return eprintln!("this needs root, btrfs-progs, and a TMPDIR on ext4 or XFS");
+    if !needs("root, btrfs-progs and loop devices", !may_mount.is_empty())
+        || !needs("a TMPDIR on ext4 or XFS", ["ext4", "xfs"].contains(&scratch_kind().as_str()))
+    {
+        return;
     }
     let subvolume = "image btrfs a disk; btrfs -q subvolume create disk/sub";
     let on_ext4 = |mounts: &str| format!("image ext4 a disk; {mounts}");
@@ -90,7 +93,7 @@ fn a_site_that_has_its_witness_in_memory_fails_its_check_and_reports_that_and_vo
     machine.succeed("site check --dir c/site-2");
     machine.fail("site check --dir c/site-1", "lies in memory");
     // Such a site only stands in if its own folder is in memory.
-    if scratch_kind() == "tmpfs" {
+    if !needs("a TMPDIR on a disk", scratch_kind() != "tmpfs") {
         return;
     }
     let _wardens = [1, 2, 3].map(|it| machine.spawn(&format!("site run --dir c/site-{it}")));

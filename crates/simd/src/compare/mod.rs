@@ -229,11 +229,14 @@ fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand::RngExt;
+    use septet_testing::dice;
 
     #[test]
     fn every_operation_agrees_with_dalek() {
+        let mut dice = dice();
         for case in 0..4_000 {
-            let mut input = rand::random::<[u8; 16]>().to_vec();
+            let mut input = dice.random::<[u8; 16]>().to_vec();
             input.resize(case % 4 * 600 + 16, [0, 0xff, 0x7f][case % 3]);
             for simd in Simd::detect() {
                 assert_eq!(with_dalek(simd, &input), Ok(()), "{simd:?} {input:?}");
@@ -243,7 +246,7 @@ mod tests {
 
     #[test]
     fn nonces_agree_with_dalek_on_any_processor() {
-        let mut choices = Choices { literal: &[], state: rand::random() };
+        let mut choices = Choices { literal: &[], state: dice().random() };
         (0..500).for_each(|_| assert_eq!(compare_nonces(None, &mut choices), Ok(())));
     }
 
@@ -259,7 +262,7 @@ mod tests {
 
     #[test]
     fn verdicts_stay_the_same_as_their_keys_get_tables() {
-        let mut choices = Choices { literal: &[], state: rand::random() };
+        let mut choices = Choices { literal: &[], state: dice().random() };
         let made = Vec::from_iter((0..100).map(|_| choices.signature(b"m")));
         let each = made.iter().flat_map(|(key, signature)| {
             [b"m", b"n"].map(|message| Signed { key, message, signature })

@@ -153,7 +153,7 @@ impl SmallDisk {
         let script = r#"cp -a "$0" "$0.old" && mount -t tmpfs -o size=32m tmpfs "$0" &&
             cp -a "$0.old/." "$0""#;
         let output = Command::new("sh").args(["-c", script]).arg(&folder).output().unwrap();
-        output.status.success().then(|| Self(folder))
+        needs("root, to mount a file system", output.status.success()).then(|| Self(folder))
     }
 
     fn filler(&self) -> PathBuf {

@@ -17,7 +17,7 @@ impl ThinDisk {
             mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 "$0.pool/device" &&
             fallocate -l 64m "$0.pool/device" && mount -o loop "$0.pool/device" "$0" &&
             cp -a "$0.old/." "$0" && sync -f "$0""#;
-        disk.run(script).then_some(disk)
+        needs("root, e2fsprogs and a loop device", disk.run(script)).then_some(disk)
     }
 
     fn run(&self, script: &str) -> bool {

@@ -22,6 +22,7 @@ use septet_lab::{
     zone::Zone,
 };
 use septet_ledger::{Phase, Site, Status};
+use septet_testing::needs;
 use std::{
     fs,
     path::{Path, PathBuf},

@@ -40,22 +40,24 @@ fn cost(cluster: &Cluster, enough: Duration) -> Cost {
 
 /// Each of the two has a fifth of a thread. The voting thread has only to read their 48 MB a second.
 #[track_caller]
-fn assert_is_rationed(attack: &str, deed: &str) {
+fn rationed(attack: &str, deed: &str) -> Siege {
     let siege = Siege::by(NEIGHBOURS, attack);
     let cost = cost(&siege.has_done(deed, 64).cluster, Duration::from_secs(3));
     let elsewhere = cost.in_all - cost.of_voting_thread;
     assert!(elsewhere < 0.55 && cost.of_voting_thread < 0.6 * cost.in_all, "{cost:?}");
-    siege.assert_withstood();
+    siege
 }
 
 #[test]
 fn blocks_of_empty_updates_cost_their_senders_ration_and_not_the_voting_thread() {
-    assert_is_rationed("crumbs", "sent blocks of empty updates");
+    rationed("crumbs", "sent blocks of empty updates").assert_withstood();
 }
 
 #[test]
 fn tangled_gossip_costs_its_senders_ration_and_wrong_dates_beside_it_stop_nothing() {
-    assert_is_rationed("clog,misdate", "gossiped tangled updates");
+    let siege = rationed("clog,misdate", "gossiped tangled updates");
+    siege.has_led("misdated its block", 1);
+    siege.assert_withstood();
 }
 
 #[test]

@@ -23,8 +23,8 @@ fn tree(path: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn what_root_writes_in_a_sites_folder_is_for_the_service_to_read() {
-    if fs::metadata("/proc/self").unwrap().uid() != 0 {
-        return eprintln!("skipped: only root can act for another user");
+    if !septet_testing::needs("root, to act for another user", nix::unistd::geteuid().is_root()) {
+        return;
     }
     let mut cluster = cluster();
     let (shell, site) = (Shell::of(&cluster).with("UMASK", "077"), cluster.site_dir(1));

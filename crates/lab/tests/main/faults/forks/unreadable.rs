@@ -10,7 +10,7 @@ impl Unreadable {
     fn make(file: PathBuf) -> Option<Self> {
         let memory = format!("/proc/{}/mem", std::process::id());
         let mounted = Command::new("mount").args(["--bind", &memory]).arg(&file).output();
-        mounted.unwrap().status.success().then(|| Self(file))
+        needs("root, to mount a file", mounted.unwrap().status.success()).then(|| Self(file))
     }
 }
 

@@ -16,7 +16,7 @@ const ERASURE_DEADLINE: Duration = Duration::from_secs(10);
 
 /// A replica forbids all but root to read its memory.
 pub fn is_readable() -> bool {
-    nix::unistd::geteuid().is_root()
+    needs("root, to read a replica's memory", nix::unistd::geteuid().is_root())
 }
 
 /// The writable memory of a process, without its pages of zeros.
@@ -124,7 +124,7 @@ fn find(
 #[test]
 fn what_a_replica_has_erased_is_gone_from_its_memory() {
     if !is_readable() {
-        return eprintln!("skipped: only root can read a replica's memory");
+        return;
     }
     let cluster = small_cluster().sites(4).start();
     // A candidate makes its first keys in its own process, which a founder does not.

@@ -28,7 +28,8 @@ fn can_protect_segments(cluster: &Cluster) -> bool {
     let config = septet_warden::Config::load(&septet_warden::Folder::new(cluster.site_dir(1)));
     let memory_bytes = septet_warden::memory_bytes(&config.unwrap()).unwrap();
     let gaps = thread::spawn(|| septet_warden::confine_to_network(&[]).unwrap()).join().unwrap();
-    septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none()
+    let obstacle = septet_warden::obstacle_to_segments(&gaps, memory_bytes);
+    needs(&format!("a machine that can protect segments: {obstacle:?}"), obstacle.is_none())
 }
 
 #[test]
@@ -202,7 +203,7 @@ impl TightDisk {
         let disk = Self(cluster.site_dir(1).join("data"));
         let script = r#"cp -a "$0" "$0.old" && mount -t tmpfs -o size=200m tmpfs "$0" &&
             cp -a "$0.old/." "$0""#;
-        disk.run(script).then_some(())?;
+        needs("root, to mount a file system", disk.run(script)).then_some(())?;
         cluster.start(1);
         wait_until_serving(&cluster, 1);
         // The warden takes its reserve within a second or two, and would take the room that a test leaves.
