@@ -32,6 +32,7 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 **Level 10**
 
 - [level-10](level-10.md): what it changes, and what commit 82180db4 stored.
+- [dependable-ci](dependable-ci.md): a test run that fails only for a reason.
 - [review-of-changed-tests-at-level-10](review-of-changed-tests-at-level-10.md): the check of the tests that changed since that commit.
 
 **Since release 0.2.0**
@@ -858,3 +859,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug K89](bug-k89-vote-not-on-disk.md): an engine sent votes that its journal no longer had.
 - [Bug K90](bug-k90-starved-registrar.md): a hostile chair starved a registrar.
 - [A bug without a number](bug-vote-beside-a-missing-witness.md): a restarted replica voted while its witness was missing.
+- [Bug H50](bug-h50-lab-hangs-as-it-ends-a-cluster.md): the lab hung as it ended a cluster.
+- [Bug K91](bug-k91-last-date-of-all.md): a parent dated 2^64 - 1 ms ended its leader's replica.
