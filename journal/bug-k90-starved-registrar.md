@@ -39,11 +39,14 @@ These are the slowest updates in ms, from one simulated run each, with 40 update
 | One update in a run | A chair that serves only what is reported would hold a registrar to one update in a round trip |
 | Count a block as full by its bytes | Replays would fill it for free |
 
+Our first version let nothing pass an overdue update, which caused [bug 2034](bug-2034-overdue-updates-hold-up-all.md).
+
 **Costs.** Two new messages, in protocol 10. A chair at its capacity now has one deadline that it did not have, for the confirmation.
 Two hostile sites can move a third of a registrar's rate to the front of an honest chair's blocks. An overdue update can pass earlier ones of its registrar that only the chair has, which [the rule on order](../docs/updates.md#their-order) allows.
 
 **What remains.**
 
+- On the map, two such chairs in a row still hold an update for 2.3 s. `known_bug_54_two_chairs_with_a_registrars_key_break_the_two_seconds_between_continents` shows it.
 - The rule bounds the wait of a registrar's oldest updates. A hostile chair that keeps an excuse alive can still hold a registrar to a dozen updates in each round of reports.
 - Whoever has a registrar's key can use up its budget in the ledger, under any chair.
 - A gap between finalizations still restarts the count of reminders for a ticket or an order.

@@ -4,6 +4,7 @@ use super::{
     Fingerprint, Held, Mempool,
     fairness::QUANTUM_US,
     fingerprint, notice_fingerprint,
+    overdue::beside_overdue_us,
     pool::{ExecutedBlock, Pool},
     response::{judge, may_be_signed_by},
     window::{InFlight, Signers},
@@ -162,27 +163,31 @@ impl Mempool {
 
 impl Pool {
     /// The updates for a block, whose leader has `room_us` left for unsealed work. The
-    /// [overdue](super::overdue) ones go first, and no other passes them.
+    /// [overdue](super::overdue) ones go first. While any is left, the others get only a small part.
     pub(super) fn choose(
         &mut self,
         proposed: &HashSet<Fingerprint>,
         signers: Signers,
         mut limits: BlockLimits,
-        room_us: u32,
+        mut room_us: u32,
     ) -> Vec<Bytes> {
         let mut in_flight = self.in_flight(proposed, signers);
         let (mut chosen, mut overdue, mut used_us) = (Vec::new(), HashSet::new(), 0);
         for pending in self.overdue(proposed, limits.time_ms()) {
             let request = pending.update.request();
+            let with_it_us = used_us + request.cost_us();
             let has_room = (used_us < RESERVED_US || in_flight.has_room(pending.owner))
-                && used_us + request.cost_us() <= room_us;
+                && with_it_us + beside_overdue_us(with_it_us) <= room_us;
             match has_room.then(|| limits.add(request)) {
                 Some(Ok(())) => {}
                 // It must not keep out the deletions that would make room.
                 Some(Err(Flaw::OutOfMemory)) => continue,
-                _ => return chosen,
+                _ => {
+                    (room_us, used_us) = (beside_overdue_us(used_us), 0);
+                    break;
+                }
             }
-            used_us += request.cost_us();
+            used_us = with_it_us;
             in_flight.add(pending.owner, request.cost_us());
             chosen.push(request.bytes().clone());
             overdue.insert(pending.fingerprint);

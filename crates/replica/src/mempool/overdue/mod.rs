@@ -9,9 +9,9 @@
 //! 2. The chair confirms them, and names the last view that it has filled. That takes no room, so it has
 //!    a deadline without excuses.
 //! 3. It begins each later block with the overdue updates, in the order in which they were reported, and
-//!    takes nothing else while one is left. It holds one run for each site and registrar: see [`lane`].
+//!    while one is left, other updates get only the last fifth of a block. It holds one run for each site and registrar: see [`lane`].
 //! 4. So a later block that passes the run over is full, and until the run is proposed no registrar gets
-//!    more than one run for each other site. A site complains if either is untrue: see [`watch`].
+//!    more than one run for each other site, outside those fifths. A site complains if either is untrue: see [`watch`].
 //!
 //! A hostile site may report what it likes. So each site's reports use only its part of a registrar's rate.
 //! See `journal/bug-k90-starved-registrar.md`.
@@ -43,6 +43,12 @@ const RUN_US: u32 = LARGE_US;
 /// How much of a run an update of this cost takes.
 fn part_of_run_us(cost_us: u32) -> u32 {
     cost_us.min(RUN_US)
+}
+
+/// What a block may hold behind overdue updates of this cost, while others are left. So no backlog of
+/// overdue updates holds up a registrar with little waiting.
+pub(super) fn beside_overdue_us(overdue_us: u32) -> u32 {
+    overdue_us / 4
 }
 
 /// Whether execution will decide an update in any block within `margin_ms` of `date_ms`.

@@ -2,7 +2,7 @@
 //!
 //! All times are on the uptime.
 
-use super::{RUN_US, is_timely, lane::DATE_MARGIN_MS, part_of_run_us};
+use super::{RUN_US, beside_overdue_us, is_timely, lane::DATE_MARGIN_MS, part_of_run_us};
 use crate::mempool::{
     Fingerprint, Held,
     fairness::{time_at_rate, weight_us},
@@ -103,7 +103,12 @@ impl Watch {
     /// Books a block. Gives the latest view from which on one of its registrars has had more than it may.
     fn note_served(&mut self, round: Round, work: &[Decided], most_us: u32) -> Option<Round> {
         let mut parts_us = BTreeMap::<u32, u32>::new();
+        let (mut head_us, mut tail_us) = (0, work.iter().map(|it| it.cost_us).sum::<u32>());
         for update in work {
+            if tail_us <= beside_overdue_us(head_us) {
+                break;
+            }
+            (head_us, tail_us) = (head_us + update.cost_us, tail_us - update.cost_us);
             *parts_us.entry(update.owner.0).or_default() += part_of_run_us(update.cost_us);
         }
         let exceeds_from = |(owner, part_us)| {

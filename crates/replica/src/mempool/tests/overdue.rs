@@ -220,6 +220,33 @@ fn overdue_updates_go_before_a_backlog_whatever_its_debt_and_none_passes_them() 
     assert_eq!(chosen, [] as [Bytes; 0]);
 }
 
+/// As after an outage, in which every registrar's oldest update becomes overdue.
+#[test]
+fn a_backlog_of_overdue_updates_holds_up_no_newcomer() {
+    let (log, mut chair) = (Log::serving(1, 1), Pool::default());
+    let backlog = Vec::from_iter((2..60).map(|owner| heavy(&log, owner, 0)));
+    assert_eq!(report(&mut chair, 4, &backlog, 0), backlog.len());
+    let newcomer = wait(&mut chair, VICTIM, ordinary(&log, VICTIM, 0));
+    let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now: START };
+    for room_us in [50_000, 700_000] {
+        let chosen = chair.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), room_us);
+        let (last, overdue) = chosen.split_last().unwrap();
+        assert!(*last == newcomer && backlog.starts_with(overdue), "{room_us}");
+    }
+}
+
+#[test]
+fn only_the_last_fifth_of_a_block_may_pass_it_freely() {
+    let blocks_until_fault = |tail: u16| {
+        let content = |log: &Log, at: u16| {
+            let overdue = (0..3).map(|id| heavy(log, (100 + at).into(), id));
+            overdue.chain((0..tail).map(|id| ordinary(log, 2, 400 * at + id))).collect()
+        };
+        Site::with_overdue().0.blocks_until_fault((80, true), content)
+    };
+    assert_eq!([100, 400].map(blocks_until_fault), [None, Some(1)]);
+}
+
 #[test]
 fn a_hostile_site_gets_one_run_at_a_time_and_only_its_part_of_a_registrars_rate() {
     let (log, mut chair) = (Log::serving(1, 1), Pool::default());
