@@ -15,4 +15,9 @@ A hostile chair gains a quarter more work, and no more, since the other four fif
 | Small runs before large ones | A hostile chair could keep a large update out with small ones for ever |
 | A fixed part of each block for newcomers | A hostile chair could keep its room full with that part alone |
 
+With the fix, the finder's script gave 0.22 s.
+
+**A second fault,** which the same model found by reading, was never shown on real processes. With P-256 or two keys, a batch of signatures leaves a block between near sites no room for a large update, and sites would have complained of an honest chair.
+Such a block is now excused, but not two in a row. An honest chair lets the second batch wait for one block, so neither updates nor renewals can be kept out. `a_batch_that_leaves_little_room_excuses_a_block_but_not_two_in_a_row` plays the sites' part.
+
 **Tests.** `a_backlog_of_overdue_updates_holds_up_no_newcomer` and `only_the_last_fifth_of_a_block_may_pass_it_freely`.

@@ -71,13 +71,19 @@ impl Mempool {
         block.mandates.splice(..0, mandates);
         block.mandates.truncate(Block::MAX_MANDATES);
         let time_ms = self.dates.date_to_propose(parent_time_ms, &block.mandates);
-        let capacity = self.capacity();
-        let limits = self.limits_at(time_ms).beside(block.batch_cost_us());
-        let room_us = capacity.unsealed_us.saturating_sub(own_us);
-        block.updates = self.pool.with(|pool| {
-            pool.oversight.note_filled((block.epoch, block.view));
-            let own = pool.own_capacity(capacity, block.batch_cost_us());
-            pool.choose(proposed, signers, limits.within(own), room_us)
+        let (capacity, limits) = (self.capacity(), self.limits_at(time_ms));
+        let (room_us, round) =
+            (capacity.unsealed_us.saturating_sub(own_us), (block.epoch, block.view));
+        self.pool.with(|pool| {
+            pool.oversight.note_filled(round);
+            let yields = block.sign_more
+                && pool.lane.batches.must_yield(round, capacity)
+                && pool.overdue(proposed, time_ms).next().is_some();
+            let beside_us = if yields { 0 } else { block.batch_cost_us() };
+            let limits = limits.beside(beside_us).within(pool.own_capacity(capacity, beside_us));
+            block.updates = pool.choose(proposed, signers, limits, room_us);
+            block.sign_more &= !yields || block.updates.is_empty();
+            pool.lane.batches.note(round, block.sign_more);
         });
         self.add_raise(block, proposed);
         arrivals

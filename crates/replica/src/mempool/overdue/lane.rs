@@ -2,7 +2,7 @@
 //!
 //! Every replica keeps one, since updates are reported to the next chair while a deputy leads.
 
-use super::{RUN_US, is_timely, part_of_run_us};
+use super::{Batches, RUN_US, is_timely, part_of_run_us};
 use crate::mempool::{
     Fingerprint, MAX_GOSSIP_UPDATES,
     fairness::time_at_rate,
@@ -31,6 +31,7 @@ pub struct Lane {
     slots: BTreeMap<(Site, u32), Slot>,
     unconfirmed: BTreeMap<Site, (Peer, BTreeSet<Fingerprint>)>,
     pruned_at: Duration,
+    pub(in crate::mempool) batches: Batches,
 }
 
 #[derive(Default)]

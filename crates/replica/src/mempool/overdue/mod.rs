@@ -31,10 +31,13 @@ use super::{
 use crate::net::links::Outbox;
 use bytes::Bytes;
 use septet_ledger::{
-    is_early,
+    Block, Capacity, is_early,
     update::{Request, acknowledgment},
 };
-use septet_protocol::{Peer, wire::Gossip};
+use septet_protocol::{
+    Peer,
+    wire::{Gossip, Round},
+};
 use septet_zone::Validity;
 
 /// A run has one large update, or small ones up to this cost: about a dozen ordinary updates.
@@ -49,6 +52,45 @@ fn part_of_run_us(cost_us: u32) -> u32 {
 /// overdue updates holds up a registrar with little waiting.
 pub(super) fn beside_overdue_us(overdue_us: u32) -> u32 {
     overdue_us / 4
+}
+
+/// No update costs more. So a block that has this much may have had no room for the next overdue one.
+const COSTLIEST_US: u32 = Block::MAX_SIGNER_COST_US / 2;
+
+/// Which blocks order a batch of signatures. With costly signatures a batch leaves little room beside it.
+///
+/// Rule: such a block may pass overdue updates over, but not two in a row.
+#[derive(Default)]
+pub(super) struct Batches {
+    last: Option<Round>,
+    before: Option<Round>,
+}
+
+impl Batches {
+    /// A chair may fill one block several times.
+    pub(super) fn note(&mut self, round: Round, has_batch: bool) {
+        if self.last != Some(round) {
+            self.before = self.last.or(self.before);
+        }
+        self.last = has_batch.then_some(round);
+    }
+
+    fn leave_little_room(capacity: Capacity) -> bool {
+        capacity.cost_us < Block::BATCH_COST_US + 2 * COSTLIEST_US
+    }
+
+    /// Whether a batch in the block of this view must make way for overdue updates.
+    pub(super) fn must_yield(&self, (epoch, view): Round, capacity: Capacity) -> bool {
+        let parent = Some((epoch, view.saturating_sub(1)));
+        Self::leave_little_room(capacity) && [self.last, self.before].contains(&parent)
+    }
+
+    /// Whether `block` is excused by its batch.
+    fn excuse(&self, block: &Block, capacity: Capacity) -> bool {
+        block.sign_more
+            && Self::leave_little_room(capacity)
+            && !self.must_yield((block.epoch, block.view), capacity)
+    }
 }
 
 /// Whether execution will decide an update in any block within `margin_ms` of `date_ms`.

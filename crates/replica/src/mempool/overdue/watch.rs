@@ -2,7 +2,10 @@
 //!
 //! All times are on the uptime.
 
-use super::{RUN_US, beside_overdue_us, is_timely, lane::DATE_MARGIN_MS, part_of_run_us};
+use super::{
+    Batches, COSTLIEST_US, RUN_US, beside_overdue_us, is_timely, lane::DATE_MARGIN_MS,
+    part_of_run_us,
+};
 use crate::mempool::{
     Fingerprint, Held,
     fairness::{time_at_rate, weight_us},
@@ -10,7 +13,7 @@ use crate::mempool::{
     window::Signers,
 };
 use bytes::Bytes;
-use septet_ledger::{Block, Capacity, Decided, Site};
+use septet_ledger::{Capacity, Decided, Site};
 use septet_protocol::{timing::MAX_DEBT, wire::Round};
 use std::{
     collections::{BTreeMap, HashSet, VecDeque},
@@ -24,8 +27,6 @@ const MAX_REPORT_BYTES: usize = 128 << 10;
 const CONFIRMING_TIME: Duration = Duration::from_millis(300);
 /// Enough for a chair to publish a block.
 pub(super) const PUT_OFF_FOR: Duration = Duration::from_secs(1);
-/// No update costs more. So a block that has this much may have had no room for the next overdue one.
-const COSTLIEST_US: u64 = Block::MAX_SIGNER_COST_US as u64 / 2;
 
 /// What the cluster allows a chair.
 #[derive(Clone, Copy)]
@@ -49,6 +50,7 @@ pub struct Watch {
     unsealed: VecDeque<Work>,
     /// No version between this height and the last executed block's has changed what may wait.
     version_height: u64,
+    batches: Batches,
 }
 
 /// A registrar's oldest update that is not proposed.
@@ -274,8 +276,9 @@ impl Pool {
             let then = came_at.saturating_sub(2 * self.oversight.turnaround);
             let unsealed_us =
                 watch.note_unsealed(Work { height: block.height, cost_us, sealed_at: None }, then);
-            let had_room = cost_us < COSTLIEST_US
-                && unsealed_us + COSTLIEST_US < u64::from(capacity.unsealed_us) / 8 * 7;
+            let had_room = cost_us < u64::from(COSTLIEST_US)
+                && !watch.batches.excuse(block, capacity)
+                && unsealed_us + u64::from(COSTLIEST_US) < u64::from(capacity.unsealed_us) / 8 * 7;
             let exceeded_from = match watch.runs.is_empty() || held.round() < chair.term {
                 true => None,
                 false => watch.note_served(held.round(), work, other_sites * RUN_US),
@@ -297,6 +300,7 @@ impl Pool {
                 }
             }
         }
+        watch.batches.note(held.round(), block.sign_more);
         self.watch = watch;
     }
 }

@@ -247,6 +247,27 @@ fn only_the_last_fifth_of_a_block_may_pass_it_freely() {
     assert_eq!([100, 400].map(blocks_until_fault), [None, Some(1)]);
 }
 
+/// As between near sites with P-256 or two keys.
+#[test]
+fn a_batch_that_leaves_little_room_excuses_a_block_but_not_two_in_a_row() {
+    let finds_fault = |(cost_us, batches): (u32, [bool; 2])| {
+        let (mut site, _) = Site::with_overdue();
+        let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now: at(200) };
+        let capacity = Capacity { cost_us, ..Capacity::LEAST };
+        site.pool.report_overdue(signers, 0, Bounds { capacity, ..BOUNDS });
+        for (height, sign_more) in (1..).zip(batches) {
+            let full = Vec::from_iter((0..3).map(|id| heavy(&site.log, height as u32 + 1, id)));
+            let updates = if sign_more { &[][..] } else { &full };
+            let block =
+                Block { sign_more, ..Block::clone(&block(&site.log, height, updates, 0).block) };
+            execute(&mut site.pool, &Held::new(block.into()), updates.len(), 210);
+        }
+        site.finds_fault(210)
+    };
+    let cases = [(250_000, [true, false]), (250_000, [true, true]), (500_000, [true, false])];
+    assert_eq!(cases.map(finds_fault), [false, true, true]);
+}
+
 #[test]
 fn a_hostile_site_gets_one_run_at_a_time_and_only_its_part_of_a_registrars_rate() {
     let (log, mut chair) = (Log::serving(1, 1), Pool::default());
