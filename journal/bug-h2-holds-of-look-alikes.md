@@ -8,7 +8,7 @@
 The release also began a thread for each batch of signatures. With a fixed crew of eight the replicas still aborted, when they encoded the version's 310 MB.
 
 **Fix.** From level 10 the hold takes only the delegation's own leaf out of the zone. The hosts whose glue must change go into a queue in the books, `ledger/src/glue_queue.rs`.
-Each block serves as many as one registrar's allowance covers: 512 labels at once, and 2,000 a second. So an ordinary hold still has its glue in the same version. A site in an outage doubts all queued hosts.
+The hold's block serves as many as one registrar's allowance covers, 512 labels, and [batches](bug-glue-queue-passes-the-memory-limit.md) serve the rest at 2,000 a second. So an ordinary hold still has its glue in the same version. A site in an outage doubts all queued hosts.
 
 | Option | Why not |
 |---|---|

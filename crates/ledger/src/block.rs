@@ -33,7 +33,7 @@ pub struct Block {
     pub witness: Option<ClockEvidence>,
     /// Who proposed it.
     pub leader: Site,
-    /// The leader has room for another batch of the first signing, an urgent renewal or a rollover.
+    /// The leader has room for another batch of the first signing, an urgent renewal, a rollover or queued glue.
     pub sign_more: bool,
     /// Only [old levels](crate::legacy::turns) read it. Their stored blocks fix this encoding.
     pub accusations: BTreeMap<Site, u8>,

@@ -5,7 +5,7 @@
 //! first it gets the operators' hold. The glue that this changes goes through [a queue](crate::glue_queue).
 
 use crate::{
-    Ledger, census,
+    Block, Ledger, census,
     chain::{Author, Change, Note, Recorder},
     glue_queue, legacy,
     registry::registration::{Registration, Write},
@@ -26,9 +26,11 @@ pub(crate) fn collides(zone: &Draft, name: &[u8]) -> bool {
 
 /// For a block whose orders and updates have been executed. True if the queue of glue has moved.
 pub(crate) fn hold_after_block(
-    Ledger { zone, books, progress, .. }: &mut Ledger,
+    ledger: &mut Ledger,
+    block: &Block,
     recorder: &mut Recorder,
 ) -> bool {
+    let Ledger { zone, books, progress, .. } = ledger;
     if legacy::updates::has_no_look_alikes(progress.level) {
         return false;
     }
@@ -37,7 +39,8 @@ pub(crate) fn hold_after_block(
         false => hold_and_queue_glue,
     };
     let mut notes = hold_all(books, zone, Draft::new_collisions, hold);
-    let has_served = glue_queue::serve(books, zone, progress.clock.steady_ms);
+    let has_served = glue_queue::serve(ledger, block, !notes.is_empty());
+    let Ledger { zone, books, .. } = ledger;
     if has_served {
         notes.extend(hold_all(books, zone, Draft::new_collisions, hold));
     }

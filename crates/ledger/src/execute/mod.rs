@@ -370,7 +370,7 @@ impl Ledger {
             let updates::Results { decided, deferred, crowded_out, has_overdue } = &results;
             changed |= has_overdue;
             changed |= !(decided.is_empty() && deferred.is_empty() && crowded_out.is_empty());
-            changed |= crate::look_alikes::hold_after_block(self, &mut recorder);
+            changed |= crate::look_alikes::hold_after_block(self, block, &mut recorder);
             Ticker::take_requests(self, block);
         } else if block.sign_more {
             let Progress { renewal, clock, level, .. } = &mut self.progress;

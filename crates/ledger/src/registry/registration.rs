@@ -12,6 +12,7 @@ use domain::base::iana::Rtype;
 use septet_zone::{
     Delegation, Draft, Name, Owner, Place, Record, Replacement, marks::Holds, trie::Overlay,
 };
+use std::{cell::LazyCell, collections::BTreeSet};
 
 #[derive(Clone)]
 pub(crate) struct Registration {
@@ -86,17 +87,27 @@ impl Write {
 
     fn apply_outside_dns(self, books: &mut Overlay, zone: &mut Draft) {
         let Self { name, after, was_undelegated } = self;
+        let held_before = undelegated::held(books, name.as_slice()).map(Delegation::decode);
         if was_undelegated {
             undelegated::set_held(books, &name, zone.origin(), None);
         }
         match after {
             Some(Registration { owner, holds, records }) if holds.any() => {
-                let glue = records.iter().filter(|it| matches!(it.rtype, Rtype::A | Rtype::AAAA));
-                let is_served = |host| match glue_queue::has(books, host) {
+                let is_address = |it: &&Record| matches!(it.rtype, Rtype::A | Rtype::AAAA);
+                let glue = records.iter().filter(is_address);
+                let old_glue = held_before.iter().flat_map(|it| &it.records).filter(is_address);
+                // Whoever changes a queued host pays for that, so it need not wait.
+                let changed = LazyCell::new(|| {
+                    let (old, new) = (BTreeSet::from_iter(old_glue), glue.clone().collect());
+                    BTreeSet::from_iter(old.symmetric_difference(&new).map(|it| it.name.as_slice()))
+                });
+                let is_served = |host| match glue_queue::has(books, host) && !changed.contains(host)
+                {
                     true => zone.leaf(host).is_some_and(|it| !it.is_empty_non_terminal()),
                     false => undelegated::is_served(books, zone, host),
                 };
-                let served = glue.filter(|it| is_served(it.name.as_slice())).cloned().collect();
+                let served =
+                    glue.clone().filter(|it| is_served(it.name.as_slice())).cloned().collect();
                 undelegated::rewrite(books, zone, &name, owner, served);
                 undelegated::set_held(
                     books,

@@ -171,9 +171,51 @@ fn the_glue_of_a_costly_hold_follows_within_seconds_and_an_outage_doubts_it() {
     it.order(Verb::Move { to: Some("r2".into()) }, &[&cut]).unwrap();
     it.send(2, &format!("add {cut}~ 60 NS b.")).unwrap();
     assert!(served(&it) < 13);
-    (0..4).for_each(|_| drop(it.log.idle(300)));
+    (0..4).for_each(|_| drop(it.log.append(|block| block.sign_more = true)));
     assert_eq!(served(&it), 40);
     assert_eq!(it.log.state().reach_of(&it.log.cluster, []), Some(Vec::new()));
+}
+
+/// A registry whose queue has most of these deep hosts. The look-alike of `pen` has a plain one.
+fn with_queued_glue() -> (Registry, Vec<String>) {
+    let (cut, plain) = (look_alike("ink"), look_alike("pen"));
+    let hosts = Vec::from_iter((0..50).map(|k| format!("{}h{k}.{cut}", "a.".repeat(100))));
+    let lines = hosts.iter().enumerate().map(|(k, it)| format!("{it} A 192.0.2.1\nu{k} NS {it}\n"));
+    let text = format!("{cut} NS a.\n{plain} NS a.\nns.{plain} A 192.0.2.1\nu NS ns.{plain}\n");
+    let mut it = Registry::of(Level::NEWEST, &(text + &String::from_iter(lines)));
+    it.send(2, "add ink~ 60 NS a.").unwrap();
+    (it, hosts)
+}
+
+#[test]
+fn blocks_that_a_full_site_votes_for_serve_no_queued_glue() {
+    let (mut it, hosts) = with_queued_glue();
+    let served = |it: &Registry| hosts.iter().filter(|host| exists(&it.log, host)).count();
+    let before = served(&it);
+    (0..4).for_each(|_| drop(it.log.idle(300)));
+    it.send(2, "delete ink~").unwrap();
+    assert!(served(&it) == before && it.log.state().has_queued_glue());
+    (0..10).for_each(|_| drop(it.log.append(|block| block.sign_more = true)));
+    assert!(served(&it) == hosts.len() && !it.log.state().has_queued_glue());
+}
+
+#[test]
+fn a_plain_host_does_not_wait_behind_deep_ones() {
+    let (mut it, _) = with_queued_glue();
+    it.log.idle(300);
+    it.log.append(|block| block.sign_more = true);
+    it.send(2, "add pen~ 60 NS a.").unwrap();
+    assert!(exists(&it.log, &format!("ns.{}", look_alike("pen"))));
+}
+
+#[test]
+fn a_saved_change_of_a_queued_host_is_served_at_once() {
+    let (mut it, hosts) = with_queued_glue();
+    it.order(Verb::Move { to: Some("r2".into()) }, &[&look_alike("ink")]).unwrap();
+    let waiting = |it: &Registry| Vec::from_iter(hosts.iter().filter(|h| !exists(&it.log, h)));
+    let before = waiting(&it);
+    it.send(2, &format!("add {}~ 3600 AAAA 2001:db8::1", before[0])).unwrap();
+    assert_eq!(waiting(&it), before[1..]);
 }
 
 #[test]
@@ -191,4 +233,12 @@ fn stored_blocks_of_old_levels_refuse_every_look_alike() {
         raise(&mut it.log);
         assert_eq!(it.send(BACKEND, &create), Ok(()));
     }
+}
+
+/// A host that others use is denied until its turn in the queue. See `journal/bug-queued-glue-is-denied.md`.
+#[test]
+#[should_panic(expected = "a host in use is denied")]
+fn known_bug_the_hosts_of_a_costly_hold_are_denied_until_their_turn() {
+    let (it, hosts) = with_queued_glue();
+    assert!(hosts.iter().all(|host| exists(&it.log, host)), "a host in use is denied");
 }

@@ -147,7 +147,8 @@ fn names_whose_look_alikes_have_deep_hosts_that_others_use() {
             cuts.map(|cut| with_users(&cut, &deep_hosts(&mut rng.clone(), &cut, 52))),
         );
         let it = Registry::of(Level::NEWEST, &text);
-        let blocks = vec![block(&it, 2, "add #~ 60 NS a.", &new), Block::default()];
+        let batch = Block { sign_more: true, ..Block::default() };
+        let blocks = vec![block(&it, 2, "add #~ 60 NS a.", &new), batch];
         (it, blocks)
     });
 }

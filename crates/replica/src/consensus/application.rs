@@ -225,7 +225,20 @@ impl<E: Runtime> Inner<E> {
     }
 
     fn batches(&self) -> Batches {
-        self.chain.head.with(|head| Batches::new(&self.node.cluster, head, &self.node.timing))
+        let Node { cluster, timing, .. } = &*self.node;
+        let batches = self.chain.head.with(|head| Batches::new(cluster, head, timing));
+        match self.chain.sealed.get().is_some_and(|it| it.state().has_queued_glue()) {
+            true => batches.with_queued_glue(!self.mempool.is_out_of_memory()),
+            false => batches,
+        }
+    }
+
+    /// Rule: a replica at its memory limit votes for no batch of glue.
+    fn check_batch(&self, block: &Block) -> Result<(), Flaw> {
+        match block.sign_more && self.mempool.is_out_of_memory() && self.batches().is_glue {
+            true => Err(Flaw::OutOfMemory),
+            false => Ok(()),
+        }
     }
 
     fn batch_due_in(&self, unsealed: impl Iterator<Item = Arc<Held>>) -> Option<Duration> {
@@ -315,7 +328,8 @@ impl<E: Runtime> Inner<E> {
         }
         let needed_view = limits::finalization_needed(self.timer.terms, block, held.bytes);
         self.blocks.finalization_of(block.epoch, needed_view).await;
-        if let Err(flaw) = self.mempool.check(&held, self.ctx.child("sample")) {
+        let checked = self.mempool.check(&held, self.ctx.child("sample"));
+        if let Err(flaw) = checked.and_then(|()| self.check_batch(block)) {
             tracing::debug!(leader = block.leader, "no vote for {flaw}");
             if matches!(flaw, Flaw::OutOfMemory) {
                 self.timer.step(block.view, Event::OutOfMemory { parent: view.parent.0.get() });

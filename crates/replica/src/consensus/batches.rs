@@ -1,4 +1,4 @@
-//! When a leader orders another batch of the first signing, an urgent renewal or a rollover.
+//! When a leader orders another batch of the first signing, an urgent renewal, a rollover or queued glue.
 //!
 //! This is a congestion window over the batches that are not yet sealed, as in TCP Vegas. A leader keeps
 //! as many on their way as were sealed within a target time, and a few more. So the signers never wait
@@ -20,10 +20,14 @@ const FIRST_WINDOW_RATIO: usize = 3;
 const FIRST_COMPUTING: Duration = Duration::from_millis(400);
 /// For each key that signs. Signing a batch with one key takes about two cores for so long.
 const SPACING: Duration = Duration::from_millis(30);
+/// A batch of glue has some 512 leaves, and all of them are new.
+const GLUE_SPACING: Duration = Duration::from_millis(250);
 
 /// The rules for the next block.
 pub struct Batches {
     is_wanted: bool,
+    /// It would serve queued glue, and so let the zone grow.
+    pub is_glue: bool,
     min_window: usize,
     /// Voters accept no more, whoever leads.
     max_window: usize,
@@ -35,15 +39,22 @@ pub struct Batches {
 impl Batches {
     pub fn new(cluster: &Cluster, head: &Head, timing: &Timing) -> Self {
         let (renewal, keys) = (&head.progress.renewal, head.affairs.keys.as_deref());
-        let is_rolling = keys.is_some_and(|it| it.signed_fraction().is_some());
-        let is_wanted =
-            (renewal.wants_batches() || is_rolling) && head.affairs.zone_key(cluster).is_some();
+        let is_wanted = head.progress.signs_in_batches(&head.affairs)
+            && head.affairs.zone_key(cluster).is_some();
         let (ratio, spacing, target) = match renewal.whole {
             true => (1, SPACING * keys.map_or(1, |it| it.signing.len() as u32), timing.backlog),
             false => (FIRST_WINDOW_RATIO, Duration::ZERO, timing.backlog + FIRST_COMPUTING),
         };
         let (min_window, max_window) = (ratio * LEAST_WINDOW, ratio * window(timing.delay));
-        Self { is_wanted, min_window, max_window, spacing, target }
+        Self { is_wanted, is_glue: false, min_window, max_window, spacing, target }
+    }
+
+    /// The rules while glue is queued. It gets the batches that nothing else wants, if the zone `may_grow`.
+    pub fn with_queued_glue(self, may_grow: bool) -> Self {
+        match self.is_wanted {
+            true => self,
+            false => Self { is_wanted: may_grow, is_glue: true, spacing: GLUE_SPACING, ..self },
+        }
     }
 
     /// Whether a block may order a batch, after so many `unsealed` ones.
@@ -101,11 +112,32 @@ mod tests {
         assert!(wait <= Duration::from_secs(2), "an update waits {wait:?} for signers");
     }
 
+    #[test]
+    fn a_full_site_orders_batches_for_signatures_and_none_for_glue() {
+        let rules = |is_wanted, may_grow| {
+            let (spacing, target) = (SPACING, SPACING);
+            let plain = Batches {
+                is_wanted,
+                is_glue: false,
+                min_window: 2,
+                max_window: 2,
+                spacing,
+                target,
+            };
+            let it = plain.with_queued_glue(may_grow);
+            (Window::default().due_in(&it, 0, Duration::ZERO), it.is_glue)
+        };
+        assert_eq!(rules(false, true), (Some(GLUE_SPACING), true));
+        assert_eq!(rules(false, false), (None, true));
+        assert_eq!(rules(true, false), (Some(SPACING), false));
+    }
+
     /// Signers 900 ms away take `each_ms` for a batch. Gives how many they seal in the last of 20 s, and
     /// the longest time from an order to its seal.
     fn steady_state(spacing_ms: u64, each_ms: u64) -> (usize, u64) {
         let ms = Duration::from_millis;
         let rules = Batches {
+            is_glue: false,
             is_wanted: true,
             min_window: 2,
             max_window: 54,

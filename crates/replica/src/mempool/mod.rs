@@ -140,7 +140,7 @@ impl Mempool {
     }
 
     /// Rule: a replica at its limit votes for no update that adds anything. So once f + 1 are, no leader gets one in.
-    fn is_out_of_memory(&self) -> bool {
+    pub fn is_out_of_memory(&self) -> bool {
         self.state_percent() >= 100
     }
 

@@ -1,7 +1,8 @@
 //! Stops the zone's growth before it outgrows the memory that a replica may have.
 //!
 //! All sites hold the same zone, so sites with the same limit would all end at the same update, and
-//! could not start again. A site at its limit takes, proposes and votes for no updates but deletions. It goes on
+//! could not start again. A site at its limit takes, proposes and votes for no updates but deletions,
+//! and no batch of queued glue. It goes on
 //! voting for all other blocks, signing and answering.
 //!
 //! Rule: this goes by the size of the state and not by the memory in use, which a stranger can raise.
