@@ -144,7 +144,8 @@ fn no_address_of_this_machine_passes_as_a_timekeeper() {
     let added = addresses.map(|it| format!("ip address add {it} dev near\n")).concat();
     let script = format!(
         "ip link add near type veth peer name far; ip link set near up; ip link set far up
-         {added} ip route add local 10.8.0.0/24 dev lo"
+         {added} ip route add local 10.8.0.0/24 dev lo
+         ip route add local fd08::/64 dev lo; ip route add local fd09::/64 dev near"
     );
     assert!(Command::new("sh").args(["-ec", &script]).status().unwrap().success());
     let passes = |it: &str| {
@@ -157,6 +158,9 @@ fn no_address_of_this_machine_passes_as_a_timekeeper() {
         }
         for own in ["10.7.0.1", "10.7.0.9", "::ffff:10.7.0.9", "10.8.0.5", "fd07::1", "fd07::9"] {
             assert!(!passes(own), "{own}");
+        }
+        for routed_here in ["fd08::5", "fd09::5"] {
+            assert!(!passes(routed_here), "{routed_here}");
         }
         for other in ["10.7.0.2", "::ffff:10.7.0.2", "192.0.2.1", "fd07::2"] {
             assert!(passes(other), "{other}");

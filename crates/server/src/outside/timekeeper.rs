@@ -167,12 +167,20 @@ fn nonce() -> [u8; 8] {
 ///
 /// Binding alone shows nothing under `ip_nonlocal_bind`. For IPv6 the kernel chooses that source if it
 /// can (RFC 6724, rule 1). For IPv4 it chooses the subnet's first address, but checks one that is given.
+/// An address in a local IPv6 route is never chosen, but its path has the MTU of the loopback device.
+/// Netlink would name the route's type, and the service may not use it.
 pub fn is_own(mut address: SocketAddr) -> bool {
+    /// Ethernet, InfiniBand and tunnels all stay below it.
+    const LOOPBACK_MTU: u32 = 65_536;
     let host = address.ip().to_canonical();
     address.set_ip(host);
     let socket = if host.is_ipv4() { UdpSocket::bind((host, 0)) } else { socket_for(address) };
-    let source = socket.and_then(|it| it.connect(address).and(it.local_addr()));
-    host.is_loopback() || source.is_ok_and(|it| it.ip() == host)
+    let stays_here = |socket: UdpSocket| {
+        socket.connect(address).is_ok()
+            && (socket.local_addr().is_ok_and(|it| it.ip() == host)
+                || rustix::net::sockopt::ipv6_mtu(&socket).is_ok_and(|it| it >= LOOPBACK_MTU))
+    };
+    host.is_loopback() || socket.is_ok_and(stays_here)
 }
 
 fn socket_for(address: SocketAddr) -> io::Result<UdpSocket> {
