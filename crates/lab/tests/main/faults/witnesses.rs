@@ -294,3 +294,45 @@ fn votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness() {
     add(&cluster, SAVED);
     shell(&cluster, 1, "umount --lazy ../witnesses");
 }
+
+/// Copies of the paused sites go on with the same witnesses in another network, and save a name.
+/// To wake the originals then is to restore the sites with their memory. They should refuse the query.
+#[test]
+fn known_bug_23_sites_that_are_restored_with_their_memory_answer_while_their_witnesses_are_away() {
+    use nix::sys::signal::Signal;
+    let mut cluster = small_cluster().sites(4).start();
+    let run = |cluster: &Cluster, script| shell(cluster, 1, &format!("cd ..; {script}"));
+    cluster.terminate();
+    run(&cluster, "sed -i '/^never_paused/d; 2i never_paused = false' site-?/site.toml");
+    cluster.up_again();
+    add(&cluster, "earlier.quill.");
+    cluster.wait_until_witnesses_vouch(cluster.sites());
+
+    // A paused helper could hold the lock on its file.
+    let words = |pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let mut originals = cluster.processes();
+    originals.retain(|it| !words(it.pid()).contains("witness-helper"));
+    originals.retain(|it| it.signal(Signal::SIGSTOP).is_ok());
+    wait_until("all have paused", || originals.iter().all(|it| it.is_paused() || !it.is_alive()));
+    let script = r#"ip link set lo up
+        for it in 1 2 3 4; do cp -a site-$it copy-$it; "$0" site run --quiet --dir copy-$it & done
+        for it in 1 2 3 4 5 6; do
+            printf 'update add %s 60 NS ns.example.\nsend\n' "$3" |
+                "$0" update --cluster "$1" --key "$2" --timeout 15s && exit
+            sleep 1
+        done
+        exit 1"#;
+    let mut copies = std::process::Command::new("unshare");
+    copies.args(["-rnpf", "--mount-proc", "--kill-child", "sh", "-ec", script]);
+    copies.arg(cluster.septet().get_program()).arg(cluster.file()).arg(cluster.key_file("r1"));
+    copies.arg(SAVED).env("STATE_DIRECTORY", cluster.dir().join("copy-state"));
+    let outcome = copies.current_dir(cluster.dir()).status().unwrap();
+    run(&cluster, "mv witnesses away");
+    originals.iter().for_each(|it| drop(it.signal(Signal::SIGCONT)));
+    assert!(outcome.success(), "the copies have saved nothing");
+
+    wait_until("a site denies the saved name, unmarked", || {
+        let mut replies = cluster.sites().flat_map(|site| cluster.ask(site, SAVED, Rtype::NS));
+        replies.any(|it| it.rcode == septet_lab::Rcode::NXDOMAIN && !it.marked)
+    });
+}
