@@ -6,7 +6,7 @@
 
 **Cause.** The witness's device was compared only with those of the site's folders. The system disk passed for a new volume, to which a running warden writes its record.
 
-**Fix.** `site init` and the warden note the witness's mount point, and its path within its file system, in `warden/witness-volume`. The helper checks before each write that the folder has not fallen back to what lies underneath. That is so if the inner path has changed, and either the mount point has moved up or the inner path has only grown.
+**Fix.** `site init` and the warden note the witness's mount point, and its path within its file system, in `warden/witness-volume`. The helper checks before each write that the folder has not fallen back to what lies underneath. That is so if the inner path has changed, and either the mount point has moved up or the inner path has only grown. [A later fix](bug-h12-file-under-the-mount-point.md) has replaced that rule.
 
 **What was rejected.** "The folder was a mount point" misses a witness in a folder of a larger volume. It also misses a container, whose bind mount stays when the host's volume is not there. The mount point alone differs between a service's namespace and a command's. The device's number would refuse a new volume, which the manual allows.
 

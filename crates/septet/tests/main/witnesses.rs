@@ -148,6 +148,14 @@ fn a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_
 
     machine.shell(&format!("{inside} mount --bind volume w"));
     wait_for("an update to be saved", || saves("third", "2s").then_some(()));
+
+    // A file under the mount point may be as old as the disk, so it must not reach an empty volume.
+    warden.stop(nix::sys::signal::SIGTERM);
+    machine.shell(&format!("{inside} sh -ec 'umount -l w; cp -a volume/. w'"));
+    let warden = run();
+    wait_for("the cause", || warden.stderr().contains("is not mounted").then_some(()));
+    machine.shell(&format!("{inside} mount -t tmpfs none w"));
+    assert!(!saves("fourth", "10s"));
 }
 
 #[test]

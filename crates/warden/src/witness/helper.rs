@@ -121,7 +121,7 @@ impl Helper {
         request: &Request,
         gives_up: impl Fn(&Running) -> bool,
     ) -> Result<Option<Record>> {
-        if self.noted_seat.is_none() && self.place.needs_seat(request) {
+        if self.noted_seat.is_none() && !self.place.is_trial {
             self.noted_seat = Some(Seat::noted_in(&self.place.site.witness_seat())?);
         }
         let reply = self.reply_to(request, gives_up);

@@ -60,7 +60,7 @@ impl Place {
         if let Request::Check | Request::Update { .. } = request {
             self.check_place()?;
         }
-        if self.needs_seat(&request) {
+        if !self.is_trial {
             self.check_seat(seat)?;
         }
         match request {
@@ -78,11 +78,7 @@ impl Place {
         Ok(None)
     }
 
-    /// Whether `request` fails on the folder under the volume. Even that can show a disk to be old.
-    pub fn needs_seat(&self, request: &Request) -> bool {
-        !self.is_trial && !matches!(request, Request::Exchange { new: None, .. })
-    }
-
+    /// Rule: the folder under the volume is not even read, since a file there is restored with the machine.
     fn check_seat(&self, seat: &mut SeatWatch) -> Result<()> {
         ensure!(
             !seat.is_volume_away(&volume::nearest(self.dir())),

@@ -2,7 +2,7 @@
 //!
 //! That folder may lie on a system disk, which the machine's snapshots hold although the site keeps no
 //! file there. So the warden notes where the witness has been, and takes no folder underneath for it.
-//! Any other volume may take the place of the one that it has noted.
+//! Another volume may take the place of the noted one, with the witness at its root or at the same path.
 
 use super::volume::Mount;
 use crate::notes::Note;
@@ -48,15 +48,10 @@ impl Seat {
         serde_json::to_string(self).expect("it has only strings") + "\n"
     }
 
-    /// Whether this is what shows once the `noted` volume is gone. In a container the mount point stays,
-    /// and only the inner path grows, by that of the mount point outside.
+    /// Whether this may be what shows once the `noted` volume is gone. A container's mount point stays
+    /// then, so only the inner path tells. The root of a file system is a volume, and lies under none.
     fn lies_under(&self, noted: &Self) -> bool {
-        let has_lost_a_mount = self.mount_point.len() < noted.mount_point.len();
-        let has_grown =
-            Path::new(&self.inner_path).ends_with(noted.inner_path.trim_start_matches('/'));
-        self.folder == noted.folder
-            && self.inner_path != noted.inner_path
-            && (has_lost_a_mount || has_grown)
+        self.folder == noted.folder && self.inner_path != noted.inner_path && self.inner_path != "/"
     }
 }
 
@@ -113,9 +108,11 @@ mod tests {
             (bare, volume, false),
             (["/srv/w", "/", "/srv"], bare, true),
             (["/srv/w", "/a/b/c", "/srv/w"], bare, true),
-            (["/srv/w", "/a", "/srv/w"], ["/srv/w", "/b", "/srv/w"], false),
+            (["/srv/w", "/a", "/srv/w"], ["/srv/w", "/a", "/srv/w"], false),
+            (["/srv/w", "/a", "/srv/w"], volume, false),
             // A container's host has not mounted it.
             (volume, ["/srv/w", "/mnt/w", "/srv/w"], true),
+            (["/srv/w", "/a", "/srv/w"], ["/srv/w", "/b", "/srv/w"], true),
             // A service sees it through a bind mount, and a command does not.
             (["/srv/w", "/w", "/srv/w"], ["/srv/w", "/", "/srv"], false),
             (volume, ["/mnt/other/w", "/", "/mnt/other"], false),
