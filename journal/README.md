@@ -861,3 +861,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [A bug without a number](bug-vote-beside-a-missing-witness.md): a restarted replica voted while its witness was missing.
 - [Bug H50](bug-h50-lab-hangs-as-it-ends-a-cluster.md): the lab hung as it ended a cluster.
 - [Bug K91](bug-k91-last-date-of-all.md): a parent dated 2^64 - 1 ms ended its leader's replica.
+- [Bug 2034](bug-2034-overdue-updates-hold-up-all.md): after an outage, others' overdue updates held an ordinary one up.
+- [A bug without a number](bug-glue-queue-passes-the-memory-limit.md): the queue of glue filled the zone beyond `memory_mb`.
+- [Bug H12, continued](bug-h12-file-under-the-mount-point.md): what lay under the mount point still passed for the witness.
+- [Bug H16, continued](bug-h16-local-ipv6-route.md): an address in a local IPv6 route passed as a timekeeper.
+- [A bug without a number](bug-queued-glue-is-denied.md): plain hosts were denied behind the queue of glue, even after a saved change.
+- [Bug 2037](bug-2037-restored-memory-beside-a-failing-witness.md): sites that are restored with their memory deny saved names while their witnesses are away.

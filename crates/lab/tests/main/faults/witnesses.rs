@@ -298,7 +298,7 @@ fn votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness() {
 /// Copies of the paused sites go on with the same witnesses in another network, and save a name.
 /// To wake the originals then is to restore the sites with their memory. They should refuse the query.
 #[test]
-fn known_bug_23_sites_that_are_restored_with_their_memory_answer_while_their_witnesses_are_away() {
+fn known_bug_2037_sites_restored_with_their_memory_answer_while_their_witnesses_are_away() {
     use nix::sys::signal::Signal;
     let mut cluster = small_cluster().sites(4).start();
     let run = |cluster: &Cluster, script| shell(cluster, 1, &format!("cd ..; {script}"));
