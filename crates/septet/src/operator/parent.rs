@@ -303,7 +303,7 @@ mod tests {
         let keys = Log::serving(1, 0).affairs().zone_keys().unwrap();
         let (key, old_tag) = (keys.signing[0].public, !keys.signing[0].public.id().tag);
         let reply = |first: &str, last: &str, records: &str| {
-            let text = TOOLS[0].replace("@HOST", first).replace("HOST#53(HOST)", last);
+            let text = TOOLS[0].replace("@HOST", first).replace("HOST#53(HOST) (UDP)", last);
             text.replace("COUNT", &records.lines().count().to_string()).replace("RECORDS", records)
         };
         let verdict = |zone: &str, signer: &str, [first, last]: [&str; 2]| {
@@ -318,6 +318,10 @@ mod tests {
         for (second, expected) in [
             (["@b", "::2#53(::2)"], "replied: 2, of 2"),
             (["@a @B.", "::2#53(B.)"], "replied: 2, of 2"),
+            (["@b", "::2#53(b) (UDP)"], "replied: 2, of 2"),
+            // The first line is left over from another call, and this reply is from dig 9.18 or drill.
+            (["@b", "::1#53(::1) (UDP)"], "no reply from b."),
+            (["@b", "::1"], "no reply from b."),
             (["@a @b", "::1#53(::1)"], "no reply from b."),
             (["@b", "::1#53(a)"], "no reply from b."),
             (["@::1", "::1#53(::1)"], "no reply from b."),

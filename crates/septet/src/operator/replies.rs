@@ -128,7 +128,10 @@ impl Reply {
             self.server_address = server.split(['#', '@']).next().and_then(|it| it.parse().ok());
             let name = server.split(['(', ')']).nth(1).filter(|_| server.contains('#'));
             let name = name.filter(|it| it.parse::<IpAddr>().is_err());
-            self.server_name = name.and_then(|it| it.parse().ok()).or(self.server_name.take());
+            // Only dig before 9.18, which adds no `(UDP)`, leaves the name to its banner. For any other
+            // tool a banner may be left over from an earlier call.
+            let called = self.server_name.take().filter(|_| rest == server && rest.contains('#'));
+            self.server_name = name.and_then(|it| it.parse().ok()).or(called);
             "server"
         } else {
             if self.section == "question section:" && self.qtype.is_none() {
