@@ -82,6 +82,8 @@ struct State {
     /// The start of the last poll that has succeeded.
     copied_at: Option<Instant>,
     first_copied_at: Option<Instant>,
+    /// A poll has succeeded since the cluster's copy last changed.
+    has_polled_since_change: bool,
     /// When one has last brought a change.
     changed_at: Option<Instant>,
     setback: Option<String>,
@@ -139,6 +141,7 @@ impl Service {
     fn poll_primary(&mut self, state: &mut State) -> Result<()> {
         let interval = match () {
             () if state.setback.is_some() => POLL_AFTER_SETBACK,
+            () if !state.has_polled_since_change => Duration::ZERO,
             () if self.is_notified.load(Ordering::Relaxed) => POLL_AFTER_NOTIFY,
             () if !is_due(state.changed_at, BUSY) => POLL_IF_BUSY,
             () => POLL,
@@ -156,6 +159,7 @@ impl Service {
             &self.is_ending,
         )? {
             Ok(names) => {
+                state.has_polled_since_change = true;
                 if !names.is_empty() {
                     (state.changed_at, state.has_found_authors) = (Some(Instant::now()), false);
                 }
@@ -219,10 +223,12 @@ impl Service {
                 state.backlog.enqueue(chain::fetch(&self.cluster, &mut self.store)?, now);
                 state.backlog.start_over(now);
                 (state.has_read_all, state.has_found_authors) = (false, false);
+                state.has_polled_since_change = false;
             }
             Reading::Changes(changes) => {
                 let ((), names) =
                     self.store.edit(|copies| chain::apply(&changes, self.own, copies))?;
+                state.has_polled_since_change &= changes.entries.is_empty();
                 changes.entries.iter().for_each(|it| state.backlog.note_touched(&it.name, now));
                 state.backlog.enqueue(names, now);
                 (state.has_read_all, self.planner.registrars) =
@@ -255,7 +261,8 @@ impl Service {
         Ok(())
     }
 
-    fn pass_gate(&mut self, State { backlog, stop, .. }: &mut State) -> Result<()> {
+    fn pass_gate(&mut self, state: &mut State) -> Result<()> {
+        let State { backlog, stop, has_polled_since_change, .. } = state;
         let waits = stop.as_ref().is_some_and(|(_, at, version)| {
             at.elapsed() < GATE_AGAIN[usize::from(*version == backlog.planned_version)]
         });
@@ -266,7 +273,9 @@ impl Service {
         };
         match (judged, stop.take()) {
             (Ok(()), earlier) => {
-                self.accept_zone(backlog)?;
+                if *has_polled_since_change {
+                    self.accept_zone(backlog)?;
+                }
                 backlog.pass_planned();
                 earlier.inspect(|_| tracing::info!("no longer stopped"));
             }
@@ -280,7 +289,8 @@ impl Service {
         Ok(())
     }
 
-    /// The primary's zone has passed the gate. Where a rejected one equals the cluster, that is chance.
+    /// Rule: only a zone that was seen after the cluster's last change, and has passed the gate, can
+    /// agree with the cluster. Where an older or a rejected one equals it, that is chance.
     fn accept_zone(&mut self, backlog: &mut Backlog) -> Result<()> {
         let agreements = std::mem::take(&mut backlog.agreements);
         if !agreements.is_empty() || !self.store.progress.knows_authors {

@@ -253,6 +253,32 @@ fn a_released_name_stays_until_the_primary_has_had_it_again() {
 }
 
 #[test]
+fn a_copy_of_the_primary_from_before_a_release_or_a_deletion_does_not_agree_with_it() {
+    let mut scene = Scene::new();
+    let follower = scene.follow("");
+    scene.wait_for("follow.log", "ready");
+    drop(follower);
+    scene.cluster.save("r1", &(set("evil", "new") + "hold n0.quill."));
+    scene.at_primary(&(set("evil", "new") + &delete("n0")));
+    scene.cluster.save("r1", &(delete("evil") + "release n0.quill."));
+    scene.cluster.save("r1", &set("n1", "other"));
+
+    // Nothing listens there. Once `n1` is skipped, the earlier changes have been read too.
+    let nowhere = format!("127.0.0.1:{}", scene.ports.first() + 2);
+    scene.shell = scene.shell.with("PRIMARY", nowhere);
+    let follower = scene.follow("");
+    scene.wait_for("follow/skipped", "n1.quill.: it was last changed by r1");
+    drop(follower);
+
+    scene.shell = scene.shell.with("PRIMARY", scene.knot.address());
+    let _follower = scene.follow("");
+    scene.wait_for("follow.log", "ready");
+    assert_eq!(scene.servers("n0 evil"), "old -");
+    scene.wait_for("follow/skipped", "n0.quill.: it was released by r1");
+    scene.wait_for("follow/skipped", "evil.quill.: it was last changed by r1");
+}
+
+#[test]
 fn a_held_or_empty_name_is_listed_while_the_primary_has_delegations_below_it() {
     let scene = Scene::new();
     scene.cluster.save("r1", "hold n0.quill.");
