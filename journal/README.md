@@ -867,3 +867,5 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H16, continued](bug-h16-local-ipv6-route.md): an address in a local IPv6 route passed as a timekeeper.
 - [A bug without a number](bug-queued-glue-is-denied.md): plain hosts were denied behind the queue of glue, even after a saved change.
 - [Bug 2037](bug-2037-restored-memory-beside-a-failing-witness.md): sites that are restored with their memory deny saved names while their witnesses are away.
+- [Bug 2035](bug-2035-follow-agrees-with-a-stale-copy.md): `follow` agreed with its own stale copy, and then undid a release or a takedown.
+- [Bug 2036](bug-2036-retire-key-credits-a-stray-banner.md): `retire-key` credited a reply to the server of an earlier banner.
