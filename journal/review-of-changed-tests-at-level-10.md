@@ -29,6 +29,28 @@ It ran no real processes. Figures are the slowest update in ms, from single runs
 | The fixtures' excuse for `settings-rejected` is removed | Stricter |
 | Promise D37 has 1.7 s in place of 0.9 s | **A weaker promise,** whose [cost is recorded](bug-h27-last-replies.md). No judge changed, since none measures that time. The simulator's warden still ends a replica at the old limit, so it does not play the longer stay |
 
+## From 849366a1 to 19b8e56a
+
+Another model that wrote none of the code read these changes. It built and ran nothing.
+**No limit was widened, and no failed run is tried again.** One check of time has no successor, and is in bold.
+
+| Change | Verdict |
+|---|---|
+| New seeds, and the inputs of `septet-simd`, follow from a hash of the sources | As strict. They are as many, from the same ranges, and a second run no longer hides a failure. Any edit under `crates/` draws others, so only a run of the final sources counts |
+| `expect_events`, in `aimed.rs` and `simulation.rs` | As strict for every promise. Each old seed and case is still played, and a violation in a further one fails at once. Only a rare branch may now be reached by a later seed, up to a cap |
+| `septet_testing::needs` | Stricter. Each condition is the old one. With `CI=true` a machine now needs root, loop devices, btrfs, Landlock and a `TMPDIR` on ext4 or XFS |
+| The lab's end of a cluster or a server | As strict. It still kills the whole family and waits for it, and each wait now has an end. `terminate` still demands that all processes end by themselves |
+| Kept logs, and `watch-stalls` | They change no verdict. Logs are copied only after a failure, and nextest's exit status is passed on |
+| The tests with `misdate` and with slow leaders | Stricter. They must show the deed |
+| `known_bug_54_the_worst_plans_...` | Stricter. Every plan has the ceiling |
+| `the_glue_of_a_costly_hold_follows_within_seconds_...` | Changed with the rule, but **it no longer shows the seconds.** It appends the batches itself. Only a unit test of the spacing shows that a leader orders them, and none that a full voter refuses them |
+| `names_whose_look_alikes_have_deep_hosts_that_others_use` | As strict. Its second block is the kind that now serves the queue, under the same limits |
+| The witness's seat, the folder under it, and a timekeeper's addresses | Stricter. One case of the seat is turned round, and is now refused |
+| `a_reply_counts_for_the_name_by_which_dig_called_...` | Rightly changed. Its old cases now have the line of the only dig whose banner counts, and a later dig's stray banner is refused |
+| `follow`, in 2bbf21eb and since | As strict. The tests of transfers keep every case, and the experiment's primary loses its exemption from Knot's timeout. The one whole zone after a restart is judged above |
+| `undo`, in 849366a1 | As strict. Only the date changed, and it too covers the whole history |
+| The new expected failures | Each names the failure that it expects. Those of bug H35 and of two chairs with a registrar's key have one seed each, so a change of timing can fail them with no bug mended |
+
 ## Weaker than at 82180db4, and open
 
 Most follow from the chair's design, so the old limit would fail. None was restored.
