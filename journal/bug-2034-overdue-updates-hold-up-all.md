@@ -20,4 +20,6 @@ With the fix, the finder's script gave 0.22 s.
 **A second fault,** which the same model found by reading, was never shown on real processes. With P-256 or two keys, a batch of signatures leaves a block between near sites no room for a large update, and sites would have complained of an honest chair.
 Such a block is now excused, but not two in a row. An honest chair lets the second batch wait for one block, so neither updates nor renewals can be kept out. `a_batch_that_leaves_little_room_excuses_a_block_but_not_two_in_a_row` plays the sites' part.
 
+**The fix had a fault of its own,** which another model found by reading. A site took the last fifth of a block in the order of the outcomes, where updates that were put off come last. Newcomers then counted, and an honest chair could draw complaints. It now takes the block's order, as `an_overdue_update_that_is_put_off_does_not_make_those_behind_it_count` shows.
+
 **Tests.** `a_backlog_of_overdue_updates_holds_up_no_newcomer` and `only_the_last_fifth_of_a_block_may_pass_it_freely`.

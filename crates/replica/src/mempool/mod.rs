@@ -310,12 +310,14 @@ impl Mempool {
             (held, held.finalized_at.get().copied().unwrap_or_default());
         self.note_stock_updates(held, executed.map_or(&[], |it| &it.decided));
         let is_in_block = |notice: &Notice| notices.contains(&notice_fingerprint(notice));
-        let work = executed.map(|it| [&it.decided[..], &it.deferred, &it.crowded_out].concat());
+        let put_off =
+            executed.map_or(Vec::new(), |it| [&it.deferred[..], &it.crowded_out].concat());
+        let origin = &self.node.cluster.origin;
+        let work = executed.map(|it| overdue::in_order(block, origin, &it.decided, &put_off));
         let crowded_out = self.pool.with(|pool| {
             pool.executed(block.height, executed.map_or(&[], |it| &it.decided), final_at);
             pool.note_work(executed.map_or(&[], |it| &it.decided), self.node.meter.now());
-            let decided = executed.map_or(0, |it| it.decided.len());
-            pool.note_executed(held, (work.as_deref(), decided), self.node.meter.now());
+            pool.note_executed(held, (work.as_deref(), &put_off), self.node.meter.now());
             pool.decided
                 .entry(block.height)
                 .and_modify(|it| it.came_at = held.kept_at.get().copied());

@@ -127,23 +127,24 @@ impl Pool {
         accepted.insert(height, held.clone());
     }
 
-    /// Call it after [`Self::executed`], with the block's genuine updates if it made a version. The first
-    /// so many of them are `decided`. A chair has done its part for an update that was put off.
+    /// Call it after [`Self::executed`], with the block's genuine updates if it made a version. A chair
+    /// has done its part for those of them that were `put_off`.
     pub(super) fn note_executed(
         &mut self,
         held: &Held,
-        (work, decided): (Option<&[Decided]>, usize),
+        (work, put_off): (Option<&[Decided]>, &[Decided]),
         now: Duration,
     ) {
         let Oversight { accepted, executed_height, .. } = &mut self.oversight;
         let follows_last = *executed_height + 1 == held.block.height;
         (*accepted, *executed_height) =
             (accepted.split_off(&(held.block.height + 1)), held.block.height);
+        let decided = work.map_or(0, |it| it.len() - put_off.len());
         let undecided = held.fingerprints.iter().filter(|_| decided < held.fingerprints.len());
         for known in undecided.filter_map(|update| self.index.get(update)) {
             self.pending.get_mut(&known.arrival).into_iter().for_each(|it| it.is_excused = true);
         }
-        let put_off = work.iter().flat_map(|it| &it[decided..]).flat_map(|it| self.by_id.of(it.id));
+        let put_off = put_off.iter().flat_map(|it| self.by_id.of(it.id));
         Vec::from_iter(put_off).into_iter().for_each(|arrival| self.put_off(arrival, now));
         self.judge_order(held, work, follows_last);
     }

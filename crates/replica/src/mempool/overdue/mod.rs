@@ -31,14 +31,15 @@ use super::{
 use crate::net::links::Outbox;
 use bytes::Bytes;
 use septet_ledger::{
-    Block, Capacity, is_early,
+    Block, Capacity, Decided, is_early,
     update::{Request, acknowledgment},
 };
 use septet_protocol::{
     Peer,
     wire::{Gossip, Round},
 };
-use septet_zone::Validity;
+use septet_zone::{Name, Validity};
+use std::collections::BTreeMap;
 
 /// A run has one large update, or small ones up to this cost: about a dozen ordinary updates.
 const RUN_US: u32 = LARGE_US;
@@ -91,6 +92,24 @@ impl Batches {
             && Self::leave_little_room(capacity)
             && !self.must_yield((block.epoch, block.view), capacity)
     }
+}
+
+/// The genuine updates of `block` in its order, which tells the overdue ones from those behind them.
+pub(super) fn in_order(
+    block: &Block,
+    origin: &Name,
+    decided: &[Decided],
+    put_off: &[Decided],
+) -> Vec<Decided> {
+    let mut work = [decided, put_off].concat();
+    if !put_off.is_empty() {
+        let requests = Request::parse_each(block.updates.iter().cloned(), origin);
+        let ids = requests.iter().flatten().map(Request::id).enumerate();
+        let mut places = BTreeMap::new();
+        ids.for_each(|(place, id)| _ = places.entry(id).or_insert(place));
+        work.sort_by_key(|it| places.get(&it.id).copied());
+    }
+    work
 }
 
 /// Whether execution will decide an update in any block within `margin_ms` of `date_ms`.

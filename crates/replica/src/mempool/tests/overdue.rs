@@ -1,7 +1,7 @@
 //! A chair must serve overdue updates first, and an honest one can.
 
 use super::{oversight::under_a_chair, *};
-use crate::mempool::overdue::Bounds;
+use crate::mempool::overdue::{Bounds, in_order};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use septet_ledger::Capacity;
 use septet_protocol::Peer;
@@ -95,7 +95,7 @@ fn execute(pool: &mut Pool, held: &Arc<Held>, count: usize, ms: u64) {
     let work = Vec::from_iter(held.block.updates.iter().map(decided));
     pool.note_accepted(held, 0);
     pool.executed(held.block.height, &work[..count], at(ms));
-    pool.note_executed(held, (Some(&work), count), at(ms));
+    pool.note_executed(held, (Some(&work), &work[count..]), at(ms));
 }
 
 /// Gives how many of the `updates` that `site` reports the chair takes.
@@ -157,7 +157,7 @@ fn a_block_with_room_may_not_pass_it_over_and_forgeries_take_no_room() {
     let (mut site, _) = Site::with_overdue();
     let forgeries = Vec::from_iter((0..4).map(|id| forged(&heavy(&site.log, 2, id))));
     let held = block(&site.log, 1, &forgeries, 210);
-    site.pool.note_executed(&held, (None, 0), at(210));
+    site.pool.note_executed(&held, (None, &[]), at(210));
     assert!(site.finds_fault(210));
 }
 
@@ -245,6 +245,19 @@ fn only_the_last_fifth_of_a_block_may_pass_it_freely() {
         Site::with_overdue().0.blocks_until_fault((80, true), content)
     };
     assert_eq!([100, 400].map(blocks_until_fault), [None, Some(1)]);
+}
+
+#[test]
+fn an_overdue_update_that_is_put_off_does_not_make_those_behind_it_count() {
+    let (mut site, _) = Site::with_overdue();
+    let overdue = (2..5).map(|owner| heavy(&site.log, owner, 0));
+    let behind = (0..100).map(|id| ordinary(&site.log, 9, id));
+    let held = block(&site.log, 1, &Vec::from_iter(overdue.chain(behind)), 210);
+    let mut outcomes = Vec::from_iter(held.block.updates.iter().map(decided));
+    let put_off = [outcomes.remove(2)];
+    let work = in_order(&held.block, &site.log.cluster.origin, &outcomes, &put_off);
+    site.pool.note_executed(&held, (Some(&work), &put_off), at(210));
+    assert!(!site.finds_fault(210));
 }
 
 /// As between near sites with P-256 or two keys.

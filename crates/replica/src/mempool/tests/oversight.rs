@@ -39,7 +39,7 @@ fn execute(pool: &mut Pool, held: &Held, owner: u32, ms: u64) {
     };
     let decided = Vec::from_iter(held.block.updates.iter().map(request).map(decide));
     pool.executed(held.block.height, &decided, at(ms));
-    pool.note_executed(held, (Some(&decided), decided.len()), at(ms));
+    pool.note_executed(held, (Some(&decided), &[]), at(ms));
 }
 
 #[test]
