@@ -20,6 +20,7 @@ mod pool;
 mod raise;
 mod repeats;
 mod response;
+mod runs;
 mod settling;
 mod slow_start;
 #[cfg(test)]

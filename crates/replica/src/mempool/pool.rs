@@ -7,9 +7,9 @@ use super::{
     fairness::FairQueue,
     gossiped::Gossiped,
     load::Load,
-    overdue::{Lane, Watch},
     owed::{Errands, Inclusion, Oversight},
     response::{Answer, Unknown, has_lost_key, judge_verified},
+    runs::{Lane, Watch},
     window::Window,
 };
 use bytes::Bytes;

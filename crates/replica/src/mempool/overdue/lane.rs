@@ -2,16 +2,17 @@
 //!
 //! Every replica keeps one, since updates are reported to the next chair while a deputy leads.
 
-use super::{Batches, RUN_US, is_timely, part_of_run_us};
+use super::{RUN_US, is_timely, part_of_run_us};
 use crate::mempool::{
     Fingerprint, MAX_GOSSIP_UPDATES,
     fairness::time_at_rate,
     pool::{Pending, Pool},
+    runs::{Lane, Slot},
 };
 use septet_ledger::{Site, update::Request};
 use septet_protocol::{Peer, wire::Gossip};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeSet, HashSet},
     time::Duration,
 };
 
@@ -20,27 +21,6 @@ const BURST: Duration = Duration::from_secs(1);
 const PRUNING_PERIOD: Duration = Duration::from_millis(50);
 /// A block gets its date just after it is filled.
 pub(super) const DATE_MARGIN_MS: u64 = 1_000;
-
-#[derive(Default)]
-pub struct Lane {
-    /// The updates' numbers of arrival, by their places.
-    queue: BTreeMap<u64, u64>,
-    places: BTreeMap<u64, u64>,
-    next_place: u64,
-    /// By site and registrar.
-    slots: BTreeMap<(Site, u32), Slot>,
-    unconfirmed: BTreeMap<Site, (Peer, BTreeSet<Fingerprint>)>,
-    pruned_at: Duration,
-    pub(in crate::mempool) batches: Batches,
-}
-
-#[derive(Default)]
-struct Slot {
-    /// Each update, and its part of the run.
-    run: Vec<(Fingerprint, u32)>,
-    /// By this time the site's part of the rate has covered all that it has reported.
-    paid_at: Duration,
-}
 
 impl Lane {
     pub(super) fn remove(&mut self, arrival: u64) {

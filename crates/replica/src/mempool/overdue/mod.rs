@@ -19,13 +19,11 @@
 mod lane;
 mod watch;
 
-pub(super) use lane::Lane;
-pub(super) use watch::{Bounds, Watch};
-
 use super::{
     Mempool,
     fairness::{LARGE_US, Source},
     pool::Pool,
+    runs::{Batches, Bounds},
     window::Signers,
 };
 use crate::net::links::Outbox;
@@ -57,15 +55,6 @@ pub(super) fn beside_overdue_us(overdue_us: u32) -> u32 {
 
 /// No update costs more. So a block that has this much may have had no room for the next overdue one.
 const COSTLIEST_US: u32 = Block::MAX_SIGNER_COST_US / 2;
-
-/// Which blocks order a batch of signatures. With costly signatures a batch leaves little room beside it.
-///
-/// Rule: such a block may pass overdue updates over, but not two in a row.
-#[derive(Default)]
-pub(super) struct Batches {
-    last: Option<Round>,
-    before: Option<Round>,
-}
 
 impl Batches {
     /// A chair may fill one block several times.

@@ -3,20 +3,20 @@
 //! All times are on the uptime.
 
 use super::{
-    Batches, COSTLIEST_US, RUN_US, beside_overdue_us, is_timely, lane::DATE_MARGIN_MS,
-    part_of_run_us,
+    COSTLIEST_US, RUN_US, beside_overdue_us, is_timely, lane::DATE_MARGIN_MS, part_of_run_us,
 };
 use crate::mempool::{
     Fingerprint, Held,
     fairness::{time_at_rate, weight_us},
     pool::Pool,
+    runs::{Bounds, Run, Watch, Work},
     window::Signers,
 };
 use bytes::Bytes;
-use septet_ledger::{Capacity, Decided, Site};
+use septet_ledger::{Decided, Site};
 use septet_protocol::{timing::MAX_DEBT, wire::Round};
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, HashSet},
     time::Duration,
 };
 
@@ -27,58 +27,6 @@ const MAX_REPORT_BYTES: usize = 128 << 10;
 const CONFIRMING_TIME: Duration = Duration::from_millis(300);
 /// Enough for a chair to publish a block.
 pub(super) const PUT_OFF_FOR: Duration = Duration::from_secs(1);
-
-/// What the cluster allows a chair.
-#[derive(Clone, Copy)]
-pub struct Bounds {
-    pub other_sites: u32,
-    pub capacity: Capacity,
-}
-
-#[derive(Default)]
-pub struct Watch {
-    bounds: Option<Bounds>,
-    /// By registrar.
-    oldest: BTreeMap<u32, Oldest>,
-    runs: BTreeMap<u32, Run>,
-    looked_at: Duration,
-    /// The latest view whose block this replica has accepted.
-    pub accepted: Round,
-    /// By registrar, its latest blocks since a run was reported, and how much of a run it had in each.
-    served: BTreeMap<u32, VecDeque<(Round, u32)>>,
-    /// The chair's executed blocks that it may take for unsealed.
-    unsealed: VecDeque<Work>,
-    /// No version between this height and the last executed block's has changed what may wait.
-    version_height: u64,
-    batches: Batches,
-}
-
-/// A registrar's oldest update that is not proposed.
-#[derive(Default)]
-struct Oldest {
-    arrival: u64,
-    overdue_at: Duration,
-    /// By this time this site's part of the registrar's rate has covered the last run.
-    paid_at: Duration,
-}
-
-/// The updates of one registrar that have been reported to the present chair.
-struct Run {
-    arrivals: Vec<u64>,
-    reported_at: Duration,
-    sent_at: Duration,
-    /// The chair has filled its blocks up to this view without them.
-    confirmed: Option<Round>,
-    /// A block has passed them over. That is the chair's fault if they still wait once this height is
-    /// exposed, since the chair may have known sooner that they will never have an outcome.
-    wronged_at: Option<u64>,
-}
-
-struct Work {
-    height: u64,
-    cost_us: u64,
-    sealed_at: Option<Duration>,
-}
 
 impl Watch {
     /// They are reported anew, and no later than before.

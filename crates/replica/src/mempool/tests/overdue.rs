@@ -1,7 +1,7 @@
 //! A chair must serve overdue updates first, and an honest one can.
 
 use super::{oversight::under_a_chair, *};
-use crate::mempool::overdue::{Bounds, in_order};
+use crate::mempool::{overdue::in_order, runs::Bounds};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use septet_ledger::Capacity;
 use septet_protocol::Peer;
