@@ -33,6 +33,7 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 
 - [level-10](level-10.md): what it changes, and what commit 82180db4 stored.
 - [dependable-ci](dependable-ci.md): a test run that fails only for a reason.
+- [bug-round-at-level-10](bug-round-at-level-10.md): what was found, fixed and left, and the checks of the result.
 - [review-of-changed-tests-at-level-10](review-of-changed-tests-at-level-10.md): the check of the tests that changed since that commit.
 
 **Since release 0.2.0**
