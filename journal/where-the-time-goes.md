@@ -220,3 +220,8 @@ Frankfurt and London lost 0.7 and 0.8 cores to their hosts, fell behind, and did
 - **At 10,000 a second with the queries, these machines have no slack.** Updates are saved in time, but the sites on the slowest hosts fall behind and refuse queries until the peak ends. That uses up the two faults that the cluster can take.
   An update still costs three to four times its floor, and no one function has over 4% of that.
 - **A hostile chair and deputy cost about 1.9 s by the deadlines alone,** which leaves too little for real links and busy cores.
+
+## The questions for the work on cost at level 10
+
+One machine of 32 cores cannot run the whole job, and its proxies hide TCP. At 160 million names, with a site's default settings: where does the whole job lose time before this work, what does the work gain there, and do the 2 s hold beside two hostile or killed sites at the peak?
+The cluster of the first question answers that. Founding the zone takes 45 minutes, so one founding serves the runs before and after.
