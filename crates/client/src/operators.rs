@@ -4,7 +4,6 @@ use crate::{Cluster, ReplicaEntry, current, http, signed::Signers};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{
     Roster, RosterProof, Site, Standing,
-    history::{Event, History},
     keys::{KeysProof, ZoneKeys},
     operators::{Action, Decision, Mandate, Preview, Proposal, SealedDecision},
 };
@@ -24,7 +23,7 @@ const VOID: u16 = 410;
 const PREVIEW_TRIES: u32 = 3;
 const MAX_DECISION_BYTES: u64 = 16 << 10;
 const MAX_ROSTER_BYTES: u64 = 256 << 10;
-const MAX_HISTORY_BYTES: u64 = 1 << 20;
+const MAX_STANDINGS_BYTES: u64 = 1 << 20;
 
 /// Hands `mandate` to every site until f + 1 show a decision that `key` has sealed, and gives that
 /// with their numbers. With `None` the outcome is unknown, and it is safe to submit it again.
@@ -211,39 +210,6 @@ pub fn zone_keys(sites: &Cluster, cluster: &septet_ledger::Cluster) -> Option<Zo
     current::newest(sites, key?, shown, PartialEq::eq)
 }
 
-/// The changes of `name` that f + 1 sites tell alike, and whether those are surely all. `None` if fewer
-/// answer at all.
-///
-/// Rule: they are all only if f + 1 sites that are up to date deny each other change, told or not.
-pub fn history(cluster: &Cluster, name: &Name) -> Option<(History, bool)> {
-    let signers = Signers::ask(cluster)?;
-    let up_to_date = current::up_to_date(cluster, &signers);
-    let path = format!("/history/{}", hex::encode(name.as_slice()));
-    let replies = signers.ask_all::<History>(&path, MAX_HISTORY_BYTES);
-    let told = cluster.replicas.iter().zip(replies).filter_map(|(site, it)| Some((site.id, it?)));
-    let told =
-        Vec::from_iter(told.map(|(site, it)| (site, it.since_s, BTreeSet::from_iter(it.events))));
-    let mut starts = Vec::from_iter(told.iter().map(|(_, since_s, _)| *since_s));
-    starts.sort_unstable();
-    let since_s = starts.into_iter().nth_back(cluster.threshold() - 1)?;
-
-    let mut votes: BTreeMap<&Event, usize> = BTreeMap::new();
-    for event in told.iter().flat_map(|(.., events)| events) {
-        *votes.entry(event).or_default() += 1;
-    }
-    let (vouched, doubted): (Vec<_>, Vec<_>) =
-        votes.into_iter().partition(|(_, votes)| *votes >= cluster.threshold());
-    // A site that lacks a part of its archive denies nothing, and tells less.
-    let is_current =
-        |(site, start_s, _): &&(_, u32, _)| up_to_date.contains(site) && *start_s <= since_s;
-    let current = Vec::from_iter(told.iter().filter(is_current));
-    let doubted = doubted.into_iter().filter(|(event, _)| event.time_s >= since_s);
-    let deniers = |event| current.iter().filter(|(.., events)| !events.contains(event)).count();
-    let fewest = doubted.map(|(event, _)| deniers(event)).min().unwrap_or(current.len());
-    let events = vouched.into_iter().map(|(event, _)| event.clone()).collect();
-    Some((History { since_s, events }, fewest >= cluster.threshold()))
-}
-
 /// The role and the brake of the key that signs as `signer`. `None` unless f + 1 sites tell the same
 /// role. Their counts may differ while the key is in use, and the median is given.
 pub fn standing(cluster: &Cluster, signer: &Name) -> Option<Standing> {
@@ -271,7 +237,7 @@ fn by_deletions(standing: &Standing) -> u64 {
 
 fn vouched_standings(cluster: &Cluster, path: &str, rank: Rank) -> Vec<Standing> {
     let mut told: BTreeMap<String, Vec<Standing>> = BTreeMap::new();
-    for list in http::ask_all::<Vec<Standing>>(cluster, path, MAX_HISTORY_BYTES) {
+    for list in http::ask_all::<Vec<Standing>>(cluster, path, MAX_STANDINGS_BYTES) {
         let once_each = list.into_iter().flatten().map(|it| (it.registrar.clone(), it));
         for (registrar, standing) in BTreeMap::from_iter(once_each) {
             told.entry(registrar).or_default().push(standing);

@@ -167,15 +167,6 @@ impl<'a> Signers<'a> {
         })?
     }
 
-    /// The JSON at `path` of each site.
-    pub fn ask_all<T: DeserializeOwned + Send>(
-        &self,
-        path: &str,
-        max_bytes: u64,
-    ) -> Vec<Option<T>> {
-        http::at_all(self.cluster, |site| self.request(site, path, None, max_bytes)?.json())
-    }
-
     pub fn status(&self, site: &ReplicaEntry) -> Option<Status> {
         self.request(site, "/status", None, http::MAX_STATUS_BYTES)?.json()
     }

@@ -3,6 +3,7 @@
 use crate::{
     older_sites,
     process::{log_to_stderr, note},
+    show::warn_of_later_changes,
     stamp::NO_PROOF,
     text::{date, for_terminal, record_text},
     update::UNKNOWN,
@@ -28,7 +29,7 @@ use std::{
 #[derive(Debug, clap::Args)]
 #[command(after_help = "\
 Exit status:
-  0  all such changes are listed, as far back as the cluster keeps them
+  0  all such changes since level 9 are listed
   1  it failed
   2  some changes may be missing, and a warning says which")]
 pub struct Options {
@@ -73,13 +74,12 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let archive = septet_client::archive(&cluster);
     let (mut count, mut status, mut previous_s) = (0, ExitCode::SUCCESS, None);
     if !is_current {
-        let until = date(proven.claim.time_ms / 1000);
-        note(format_args!(
-            "warning: too few sites vouch that no change after {until} is missing: see `septet status`"
-        ));
+        warn_of_later_changes(&proven.claim);
         status = UNKNOWN.into();
     }
-    let mut gap: Option<(Option<u32>, u32)> = None;
+    // The volumes that the books no longer name are a gap like any other.
+    let forgotten_s = chain.forgotten_until_s().filter(|it| u64::from(*it) >= since_ms / 1000);
+    let mut gap: Option<(Option<u32>, u32)> = forgotten_s.map(|until_s| (None, until_s));
     for volume in volumes.iter().rev() {
         let has_any = u64::from(volume.latest_s) >= since_ms / 1000;
         match has_any.then(|| chain.changes(volume, names.as_deref(), &archive)) {

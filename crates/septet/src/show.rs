@@ -13,7 +13,7 @@ use septet_ledger::{
     Level,
     names_proof::{Found, Proven},
 };
-use septet_zone::marks::Holder;
+use septet_zone::{Claim, marks::Holder};
 use serde_json::json;
 use std::{path::PathBuf, process::ExitCode};
 
@@ -75,12 +75,18 @@ pub fn run(Options { name, cluster, json }: Options) -> Result<ExitCode> {
         records.iter().map(record_text).for_each(say);
     }
     if !is_current {
-        note(format_args!(
-            "warning: too few sites vouch that no change after {time} is missing: see `septet status`"
-        ));
+        warn_of_later_changes(&claim);
         return Ok(UNKNOWN.into());
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// For a version that too few sites vouch for as current.
+pub(crate) fn warn_of_later_changes(claim: &Claim) {
+    let time = date(claim.time_ms / 1000);
+    note(format_args!(
+        "warning: too few sites vouch that no change after {time} is missing: see `septet status`"
+    ));
 }
 
 fn state(Found { owner, marks, records, .. }: &Found) -> &'static str {

@@ -3,9 +3,7 @@
 use super::*;
 use septet_client::{ExportError, Wanted, export, fetch, operators, status};
 use septet_ledger::{
-    Account, Level, Pauses, PausesProof, Progress, Registrar, Role, Standing, Status,
-    history::{Event, History},
-    undelegated,
+    Account, Level, Pauses, PausesProof, Progress, Registrar, Role, Standing, Status, undelegated,
     update::acknowledgment::{
         Acknowledgment, Exchange, Finding, SealedRoster, fence_digest, newest_digest,
     },
@@ -202,7 +200,7 @@ fn serve_signing(
     image: impl Fn(Option<Summary>) -> Vec<u8> + Send + 'static,
     sign: impl Fn(Exchange) -> Option<Acknowledgment> + Send + 'static,
 ) -> u16 {
-    // A name's history or a key's standing takes the place of the image.
+    // A key's standing takes the place of the image.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
     let status = serde_json::to_vec(&status).unwrap();
@@ -219,9 +217,7 @@ fn serve_signing(
             let mut body = match path.strip_prefix("/fence/") {
                 Some(nonce) => fence(nonce.parse().unwrap()).into_bytes(),
                 None if path == "/seal" => seal(query.parse().ok()).into_bytes(),
-                None if path == "/zone"
-                    || ["/history/", "/standing/"].iter().any(|it| path.starts_with(it)) =>
-                {
+                None if path == "/zone" || path.starts_with("/standing/") => {
                     request.extend(hex::decode(query).unwrap());
                     image(Summary::from_bytes(request))
                 }
@@ -529,48 +525,6 @@ fn export_writes_nothing_that_fails_its_seal() {
     }
 }
 
-/// Bug 864. Each site tells so many changes, and is at a height if it has a lease, whose fence is 5.
-#[test]
-fn a_names_history_has_every_saved_change_or_says_that_it_may_not() {
-    let told = |sites: &[(Option<u64>, u64)]| {
-        let ports = (1..).zip(sites).map(|(id, &(height, changes))| {
-            let event =
-                |number| Event { number, time_s: 9, by: "r1".into(), what: "changed".into() };
-            let history = History { since_s: 0, events: (0..changes).map(event).collect() };
-            let shown = (Sealed::at(4), serde_json::to_vec(&history).unwrap(), Sealed::at(4));
-            let fence = move |nonce| signed_fence(id, 1, height.map(|_| 5), nonce);
-            fenced_replica((id, height.unwrap_or(4)), fence, shown)
-        });
-        let cluster = cluster(ports.chain([DEAD; 4]).take(4));
-        let (history, is_whole) = operators::history(&cluster, &name("ink.quill")).unwrap();
-        is_whole.then_some(history.events.len())
-    };
-    let (current, cut_off, behind, liar) = ((Some(5), 2), (None, 1), (Some(4), 1), (Some(5), 3));
-    assert_eq!(told(&[current, cut_off]), None);
-    assert_eq!(told(&[cut_off, cut_off]), None);
-    assert_eq!(told(&[current, behind, behind]), None);
-    assert_eq!(told(&[current, (Some(5), 1), cut_off]), None);
-    assert_eq!(told(&[current, current, cut_off]), Some(2));
-    assert_eq!(told(&[current, current, liar]), Some(2));
-}
-
-/// Only site 1 has the volume of the archive with the name's one change.
-#[test]
-#[should_panic(expected = "a change that one site has is left out")]
-fn known_bug_h22_a_history_that_lacks_what_one_site_tells_is_not_called_whole() {
-    let ports = [1, 2, 3, 4].map(|id| {
-        let event = Event { number: 0, time_s: 9, by: "r1".into(), what: "changed".into() };
-        let history = match id {
-            1 => History { since_s: 0, events: vec![event] },
-            _ => History { since_s: 10, events: Vec::new() },
-        };
-        let shown = (Sealed::at(4), serde_json::to_vec(&history).unwrap(), Sealed::at(4));
-        fenced_replica((id, 5), move |nonce| signed_fence(id, 1, Some(5), nonce), shown)
-    });
-    let (history, is_whole) = operators::history(&cluster(ports), &name("ink.quill")).unwrap();
-    assert!(!is_whole || history.events.len() == 1, "a change that one site has is left out");
-}
-
 /// Bug 1370. An order has lowered the limit from 9 to 1, and is done at sites 1 and 2.
 #[test]
 fn a_limit_that_was_just_set_is_not_outvoted_by_sites_that_lack_it() {
@@ -601,9 +555,9 @@ fn a_limit_that_was_just_set_is_not_outvoted_by_sites_that_lack_it() {
     assert_eq!(told.unwrap().deletions_left(), Some(1));
 }
 
-/// Someone on the path passes the sites' other statements on, and replaces their histories.
+/// Someone on the path passes the sites' other statements on, and replaces what they tell of a key.
 #[test]
-fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
+fn a_standing_counts_only_if_its_sites_have_signed_it_for_this_request() {
     type Forgery = fn(&mut Exchange, u8) -> Option<(u8, u8)>;
     let is_believed = |level, forge: Forgery| {
         let ports = [1, 2, 3, 4].map(|id| {
@@ -617,11 +571,11 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
                 Status { height: 5, ..Status::default() },
                 move |nonce| signed_fence(id, 2, Some(5), nonce),
                 move |nonce| Sealed { level, incarnation: 2, ..Sealed::at(5) }.shown_by(id, nonce),
-                |_| serde_json::to_vec(&History { since_s: 0, events: Vec::new() }).unwrap(),
+                |_| serde_json::to_vec(&Standing::default()).unwrap(),
                 sign,
             )
         });
-        operators::history(&cluster(ports), &name("ink.quill")).map(|(_, is_whole)| is_whole)
+        operators::standing(&cluster(ports), &name("r1")).map(|it| it == Standing::default())
     };
     assert_eq!(is_believed(Level::NEWEST, |_, id| Some((id, 2))), Some(true));
     assert_eq!(is_believed(Level::V7, |_, _| None), None, "an old level needs no signature");
@@ -634,7 +588,7 @@ fn a_history_counts_only_if_its_sites_have_signed_it_for_this_request() {
             Some((id, 2))
         }),
         ("another name's reply", |it, id| {
-            it.path = "/history/00";
+            it.path = "/standing/00";
             Some((id, 2))
         }),
         ("another body", |it, id| {

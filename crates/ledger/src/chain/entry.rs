@@ -168,8 +168,14 @@ impl Entry {
             };
             Some(Side { owner, marks, records: (0..count).map(record).collect::<Option<_>>()? })
         };
-        let (before, after) = (side()?, side()?);
+        let (mut before, after) = (side()?, side()?);
         let (by, key_number) = take(bytes)?;
+        // Level 9 noted the records below a name that an order had freed, although they stayed.
+        // No other order takes an owner away without a record of the name itself.
+        let is_freed = matches!(by, Author::Operators(_)) && before.owner.is_some();
+        if is_freed && after.owner.is_none() && before.records.iter().all(|it| it.name != name) {
+            before.records.clear();
+        }
         Some(Self { name, by, key_number, what, before, after })
     }
 }

@@ -141,6 +141,31 @@ fn each_volume_waits_in_the_tail_and_only_the_true_one_is_read_back() {
     assert!(!oldest.has(Part::Digest, &digest));
 }
 
+/// Bug H22.
+#[test]
+fn a_history_reaches_beyond_the_window_and_tells_of_each_volume_that_it_lacks() {
+    use crate::history::{History, Registrars};
+    let mut site = Site::default();
+    for first in (0..700_000).step_by(10_000) {
+        site.version(confirmed(first..first + 10_000));
+        site.store();
+    }
+    site.version([large(5)]);
+    let (chain, books) = (Chain::of(&site.books), &site.books);
+    assert!(chain.head.window.0 > 1);
+    let pages = crate::legacy::history::Pages::new(books, books);
+    let told_without = |lost: u64| {
+        let archive = |volume: &Volume, part| {
+            (volume.number != lost).then(|| site.archive[&volume.number][part as usize].clone())
+        };
+        let (records, origin) = ((&chain, &pages, &Registrars::of(books)), "quill.".parse());
+        let history = History::read(records, &origin.unwrap(), &name(5), &archive);
+        (history.events.len(), history.lacks_until_s)
+    };
+    let end_s = |number| Some(chain.volume(number).unwrap().latest_s);
+    assert_eq!([99, 0, 1].map(told_without), [(2, None), (1, end_s(0)), (2, end_s(1))]);
+}
+
 #[test]
 fn the_numbers_of_small_links_wrap_around() {
     let mut site = Site::default();

@@ -126,6 +126,11 @@ impl LastChanges {
         Stamp { cluster: self.cluster, changes, time_ms: self.claim.time_ms }
     }
 
+    /// That of `name`, in the zone of `origin`. It reads as many volumes as that takes.
+    pub fn history(&self, origin: &Name, name: &Name, archive: Archive) -> super::History {
+        super::History::read((&self.chain, &self.pages, &self.registrars), origin, name, archive)
+    }
+
     /// Reads the volumes that may have changes `since` then, up to the first that `archive` lacks.
     pub fn reach_back(&mut self, since: Since, archive: Archive) {
         for volume in self.chain.volumes().skip(self.read_volumes) {

@@ -5,18 +5,16 @@ mod last_changes;
 pub use last_changes::{LastChanges, LastChangesProof, Since};
 
 use crate::{
-    State, books,
-    chain::{Archive, Author, Chain, Change, Dated, NO_ARCHIVE},
+    books,
+    chain::{Archive, Author, Chain, Change, Dated, Entry},
     legacy::history::Pages,
-    undelegated::Entry,
 };
+use domain::base::iana::Rtype;
 use septet_zone::{
-    Leaf, Name, Owner,
+    Name, Owner,
     marks::{Holder, Holds},
-    nsec3,
     trie::{Overlay, Trie},
 };
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// How many changes of a name a [`History`] has.
@@ -34,6 +32,11 @@ impl Registrars {
     pub(crate) fn of(books: &Trie) -> Self {
         let accounts = books::accounts(books.iter_from(&books::REGISTRARS));
         Self(accounts.map(|it| (it.owner, it.registrar.name)).collect())
+    }
+
+    /// True also for the proof of a site of release 0.2.0, which names none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// The number of the one with this `name`.
@@ -84,7 +87,7 @@ impl Registrars {
 }
 
 /// One change, as it is told.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Event {
     /// Rises with each change of its name.
     pub number: u64,
@@ -96,11 +99,13 @@ pub struct Event {
     pub what: String,
 }
 
-/// What one replica knows of one name.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The last [`CHANGES`] of one name. Glue counts as the name that it lies in.
+#[derive(Clone, Debug, Default)]
 pub struct History {
-    /// Nothing is left out from this Unix time on. Zero if nothing has been forgotten yet.
+    /// It covers the changes from this Unix time on, or with zero all.
     pub since_s: u32,
+    /// The latest Unix time of a volume that it needs, and that is not to be had.
+    pub lacks_until_s: Option<u32>,
     /// Oldest first.
     pub events: Vec<Event>,
 }
@@ -109,41 +114,54 @@ pub struct History {
 type Found = (u64, u32, Author, Change, Name);
 
 impl History {
-    /// As [`Self::with_archive`], as far as the books have the changes.
-    pub fn of(state: &State, name: &Name) -> Self {
-        Self::with_archive(state, name, NO_ARCHIVE)
+    /// As far as the books of `state` have the changes.
+    #[cfg(feature = "testing")]
+    pub fn of(state: &crate::State, name: &Name) -> Self {
+        let books = &state.books;
+        let records = (&Chain::of(books), &Pages::new(books, books), &Registrars::of(books));
+        let origin = "quill.".parse().expect("it is that of all tests");
+        Self::read(records, &origin, name, crate::chain::NO_ARCHIVE)
     }
 
-    /// The last [`CHANGES`] within the chain's window. Glue counts as the name that it lies in.
-    pub fn with_archive(state: &State, name: &Name, archive: Archive) -> Self {
-        let names = name.iter_suffixes().filter(|it| it == name || may_have_had_glue(state, it));
-        let (mut found, mut since_s) = newest_first(state, &Vec::from_iter(names), archive);
+    pub(crate) fn read(
+        (chain, pages, registrars): (&Chain, &Pages, &Registrars),
+        origin: &Name,
+        name: &Name,
+        archive: Archive,
+    ) -> Self {
+        let above = name.iter_suffixes().skip(1).take_while(|it| it.len() > origin.len());
+        let names = Vec::from_iter([name.clone()].into_iter().chain(above));
+        let (mut found, mut lacks_until_s) = newest_first(chain, &names, archive);
+        let mut since_s = 0;
+        if found.len() <= CHANGES {
+            lacks_until_s = lacks_until_s.or(chain.forgotten_until_s());
+            since_s = add_pages(pages, &names, &mut found);
+        }
         if let Some(dropped) = found.get(CHANGES) {
             since_s = dropped.1 + 1;
         }
         found.truncate(CHANGES);
-        let registrars = Registrars::of(&state.books);
         let tell = |(number, time_s, author, change, of): Found| {
             let what = registrars.tell_change(change);
             let what = if of == *name { what } else { format!("{} {what}", of.fmt_with_dot()) };
             Event { number, time_s, by: registrars.tell_author(author), what }
         };
-        Self { since_s, events: found.into_iter().rev().map(tell).collect() }
+        Self { since_s, lacks_until_s, events: found.into_iter().rev().map(tell).collect() }
     }
 }
 
-/// Over [`CHANGES`] changes of these `names`, or else all from the Unix time on that it gives.
-fn newest_first(state: &State, names: &[Name], archive: Archive) -> (Vec<Found>, u32) {
-    let (chain, mut found) = (Chain::of(&state.books), Vec::<Found>::new());
-    // A name that is only ever confirmed may be in thousands.
-    let mut volumes_left = 2 * CHANGES;
+/// Over [`CHANGES`] changes of the first of these `names`, or else all. The others lie above it.
+/// Also gives the latest Unix time of a volume that it has had to pass over.
+fn newest_first(chain: &Chain, names: &[Name], archive: Archive) -> (Vec<Found>, Option<u32>) {
+    let (mut found, mut lacks_until_s) = (Vec::<Found>::new(), None);
     for volume in chain.volumes() {
-        let is_wanted =
-            found.len() <= CHANGES && volumes_left > 0 && volume.number >= chain.head.window.0;
-        let changes = is_wanted.then(|| chain.changes(&volume, Some(names), archive));
-        let Some(changes) = changes.flatten() else { return (found, volume.latest_s + 1) };
-        volumes_left -= usize::from(!changes.is_empty());
-        for Dated { number, time_ms, entry, .. } in changes.into_iter().rev() {
+        if found.len() > CHANGES {
+            break;
+        }
+        let changes = chain.changes(&volume, Some(names), archive);
+        lacks_until_s = lacks_until_s.or(changes.is_none().then_some(volume.latest_s));
+        let changes = changes.into_iter().flatten().filter(|it| bears_on(&it.entry, &names[0]));
+        for Dated { number, time_ms, entry, .. } in changes.rev() {
             // The parts of one entry get numbers of their own.
             let parts = entry.what.into_iter().enumerate().rev();
             found.extend(parts.filter_map(|(part, change)| {
@@ -153,7 +171,11 @@ fn newest_first(state: &State, names: &[Name], archive: Archive) -> (Vec<Found>,
         }
         drop_repeated_confirmations(&mut found);
     }
-    let all = Pages::new(&state.books, &state.books);
+    (found, lacks_until_s)
+}
+
+/// Adds the changes from before level 9, and gives the Unix time from which none of those is forgotten.
+fn add_pages(all: &Pages, names: &[Name], found: &mut Vec<Found>) -> u32 {
     let mut pages = Vec::from_iter(names.iter().filter_map(|it| Some((all.of(it)?, it))));
     // Within one second, the changes of the page that was written last come last.
     pages.sort_by_key(|it| it.0.place);
@@ -163,8 +185,8 @@ fn newest_first(state: &State, names: &[Name], archive: Archive) -> (Vec<Found>,
     let numbers = pages.iter().map(|it| it.0.dropped).sum::<u64>()..;
     let old = numbers.zip(entries).map(|(at, ((s, by, what), of))| (at, s, by, what, of.clone()));
     found.extend(Vec::from_iter(old).into_iter().rev());
-    drop_repeated_confirmations(&mut found);
-    (found, pages.iter().map(|it| it.0.since_s).max().unwrap_or(all.since_s()))
+    drop_repeated_confirmations(found);
+    pages.iter().map(|it| it.0.since_s).max().unwrap_or(all.since_s())
 }
 
 /// Repeated updates push no change out.
@@ -172,14 +194,12 @@ fn drop_repeated_confirmations(found: &mut Vec<Found>) {
     found.dedup_by(|a, b| a.4 == b.4 && [a.3, b.3] == [Change::Confirmed; 2]);
 }
 
-/// Whether `name` is a delegation, is a registrar's, or is gone. Below any other, names have changes of
-/// their own.
-fn may_have_had_glue(state: &State, name: &Name) -> bool {
-    let name = name.as_slice().to_ascii_lowercase();
-    let leaf = state.zone.read(&nsec3::hash(&name));
-    let leaf = leaf.as_deref().map(Leaf::new);
-    match Entry::read(&Overlay::new(state.books.clone()), &name) {
-        Entry { owner: Some(owner), marks, .. } => owner != Owner::REGISTRY || marks.holds.any(),
-        Entry { below, .. } => leaf.map_or(below == 0, |it| it.is_delegation()),
-    }
+/// For an `entry` of `name`, or of one above it. Only the registry's plain records at such a name,
+/// which is no delegation, have no bearing on what lies below.
+fn bears_on(Entry { name: changed, by, before, after, .. }: &Entry, name: &Name) -> bool {
+    let mut records = before.records.iter().chain(&after.records).peekable();
+    changed == name
+        || matches!(by, Author::Registrar(_))
+        || records.peek().is_none()
+        || records.any(|it| it.name != *changed || it.rtype == Rtype::NS)
 }

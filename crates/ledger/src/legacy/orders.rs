@@ -306,3 +306,8 @@ fn fits_below_level_8(is_cut: bool, [old, new]: [&[Record]; 2], level: Level) ->
 pub(crate) fn notes_no_records(level: Level) -> bool {
     level < Level::V9
 }
+
+/// Whether an order that freed a name noted the registry's records below it as deleted.
+pub(crate) fn notes_unchanged_records(level: Level) -> bool {
+    level < Level::V10
+}

@@ -11,7 +11,8 @@ use crate::{
 use septet_zone::{Name, Record};
 
 impl Office<'_> {
-    /// Notes what `change` does to `name`, unless it gives nothing to note.
+    /// Notes what `change` does to the owner and the marks of `name`, unless it gives nothing to note.
+    /// It changes no record, even if the name then has other ones for its own.
     pub(super) fn noting<E>(
         &mut self,
         order: &Mandate,
@@ -22,7 +23,13 @@ impl Office<'_> {
         match change(self)? {
             None => {}
             Some(Change::Confirmed) => self.note(order, Note::confirmed(name.clone())),
-            Some(change) => self.note(order, note_of(name, change, [before, self.look_at(name)])),
+            Some(change) => {
+                let mut sides = [before, self.look_at(name)];
+                if !legacy::orders::notes_unchanged_records(self.progress.level) {
+                    sides.iter_mut().for_each(|(_, records)| records.clear());
+                }
+                self.note(order, note_of(name, change, sides));
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::{
 use septet_client::{Update, script};
 use septet_ledger::{
     Ledger, Level, State, Version,
-    chain::{Author, Chain, Dated, NO_ARCHIVE, Side},
+    chain::{Author, Chain, Dated, Entry, NO_ARCHIVE, Part, Side},
     history::{History, LastChangesProof, Since},
     operators::Verb,
     update::Refusal,
@@ -66,15 +66,20 @@ fn a_change_has_its_author_and_what_was_before_and_after() {
 }
 
 #[test]
-#[should_panic(expected = "a served record is listed as deleted")]
-fn known_bug_h26_an_order_that_frees_a_name_lists_no_record_below_it_as_deleted() {
-    let mut it = Registry::of(Level::NEWEST, "co TXT x\na.co NS a.\n");
-    set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
-    set(&mut it.log, "www.co.quill.", "A", &["192.0.2.7"]).unwrap();
-    it.order(Verb::Disown, &["co"]).unwrap();
-    assert!(exists(&it.log, "www.co"));
-    let entry = changes(&it).pop().unwrap().entry;
-    assert_eq!(entry.before.records, entry.after.records, "a served record is listed as deleted");
+fn an_order_that_frees_a_name_lists_no_record_below_it_as_deleted() {
+    for (level, times_in_links) in [(Level::V9, 2), (Level::NEWEST, 1)] {
+        let mut it = Registry::of(level, "co TXT x\na.co NS a.\n");
+        set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
+        set(&mut it.log, "www.co.quill.", "A", &["192.0.2.7"]).unwrap();
+        it.order(Verb::Disown, &["co"]).unwrap();
+        assert!(exists(&it.log, "www.co"));
+        let Entry { before, after, .. } = changes(&it).pop().unwrap().entry;
+        assert!(before.owner.is_some() && after.owner.is_none());
+        assert_eq!(before.records, after.records, "a served record is listed as deleted");
+        let chain = Chain::of(&it.log.state().books);
+        let links = chain.part(chain.open_volume(), Part::Links, NO_ARCHIVE).unwrap();
+        assert_eq!(links.windows(4).filter(|it| *it == [192, 0, 2, 7]).count(), times_in_links);
+    }
 }
 
 fn loaded(it: &Registry) -> State {
@@ -194,6 +199,6 @@ fn a_history_has_the_last_changes_and_repeated_updates_push_none_out() {
     assert!(history(&it).events.iter().map(|it| &it.what).eq(["changed", "confirmed"]));
     assert_eq!(history(&it).since_s, 0);
     (0..20).for_each(|ttl| it.send(1, &format!("add ink~ {ttl} NS b.")).unwrap());
-    let History { since_s, events } = history(&it);
+    let History { since_s, events, .. } = history(&it);
     assert!(since_s > 0 && events.iter().map(|it| &it.what).eq(["changed"; 16]), "{events:?}");
 }

@@ -114,8 +114,7 @@ pub async fn serve(
     circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
     let signed = axum::middleware::from_fn_with_state(replica.clone(), super::signed::sign);
-    let archive = circumstances.archive.clone();
-    let operators = super::operators::routes(replica.clone(), export_to.clone(), archive);
+    let operators = super::operators::routes(replica.clone(), export_to.clone());
     let page = super::page::routes(replica.clone());
     let exports = Exports::default();
     let port = Arc::new(Port { circumstances, replica, export_to, exports });

@@ -1,10 +1,6 @@
-//! The operators' part of the HTTP port: their mandates, the roster, the history of a name, and
-//! the registrars' roles and brakes.
+//! The operators' part of the HTTP port: their mandates, the roster, and the registrars' roles and brakes.
 
-use super::{
-    access::{NOT_FOR_STRANGERS, is_trusted},
-    archive::Archive,
-};
+use super::access::{NOT_FOR_STRANGERS, is_trusted};
 use crate::Replica;
 use axum::{
     Json, Router,
@@ -16,7 +12,6 @@ use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use septet_ledger::{
     RosterProof, Standing, contained,
-    history::History,
     keys::KeysProof,
     operators::{Action, Mandate, Preview, SealedDecision},
 };
@@ -36,8 +31,6 @@ struct Desk {
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
     next_stranger: Mutex<Instant>,
-    /// One history is read from it at a time.
-    archive: Arc<tokio::sync::Mutex<Arc<Archive>>>,
 }
 
 type Failure = (StatusCode, &'static str);
@@ -47,19 +40,17 @@ const NOT_IN_FORCE: Failure = (StatusCode::BAD_REQUEST, "no mandate that is in f
 const VOID: Failure = (StatusCode::GONE, "undecided, and the log's date is past its expiry\n");
 const NOT_READY: Failure = (StatusCode::SERVICE_UNAVAILABLE, "not serving: see /status\n");
 
-pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>, archive: Arc<Archive>) -> Router {
-    let archive = Arc::new(archive.into());
+pub fn routes(replica: Arc<Replica>, export_to: Vec<IpAddr>) -> Router {
     let next_stranger = Mutex::new(Instant::now());
     Router::new()
         .route("/mandate", post(mandate).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
         .route("/preview", post(preview).layer(DefaultBodyLimit::max(Mandate::MAX_BYTES)))
         .route("/roster", get(roster))
         .route("/zone-keys", get(keys))
-        .route("/history/{name}", get(history))
         .route("/standing/{signer}", get(standing))
         .route("/braked", get(braked))
         .route("/mass-changes", get(mass_changes))
-        .with_state(Arc::new(Desk { replica, export_to, next_stranger, archive }))
+        .with_state(Arc::new(Desk { replica, export_to, next_stranger }))
 }
 
 /// Never waits: the sender asks again until there is a decision.
@@ -143,17 +134,6 @@ impl Desk {
         let (now, mut next) = (Instant::now(), self.next_stranger.lock());
         (now >= *next).then(|| *next = now + STRANGERS_PAUSE).is_some()
     }
-}
-
-async fn history(
-    State(desk): State<Arc<Desk>>,
-    ConnectInfo(from): ConnectInfo<SocketAddr>,
-    Path(name): Path<String>,
-) -> Result<Json<History>, Failure> {
-    let Json((state, name)) = desk.tell(from, |state| Ok((state.clone(), name_in_path(&name)?)))?;
-    let archive = desk.archive.clone().lock_owned().await;
-    let read = move || History::with_archive(&state, &name, &|it, part| archive.read(it, part));
-    tokio::task::spawn_blocking(read).await.map(Json).map_err(|_| NOT_READY)
 }
 
 async fn standing(
