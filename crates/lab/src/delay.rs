@@ -14,15 +14,18 @@ use anyhow::{Context, Result};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use septet_ledger::Site;
 use std::{
+    cell::RefCell,
     collections::{BTreeSet, VecDeque},
+    future::poll_fn,
     io,
     net::{Ipv4Addr, SocketAddr},
     os::fd::AsFd,
+    pin::Pin,
     thread,
     time::{Duration, Instant},
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::{
         TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
@@ -38,6 +41,8 @@ const CHUNK_BYTES: usize = 64 * 1024;
 /// In one direction of one link. When they are all under way, the sender waits.
 const CHUNKS_IN_FLIGHT: usize = 1024;
 const CHUNKS_PER_WRITE: usize = 16;
+/// A busy path delivers this often, and so up to this much late. A wake-up for each chunk would take a core.
+const LEAST_SLEEP: Duration = Duration::from_micros(400);
 /// Connections that wait to be accepted.
 const BACKLOG: i32 = 4096;
 
@@ -114,8 +119,12 @@ fn serve(listener: std::net::TcpListener, path: &Path, to: SocketAddr) -> io::Re
 
 /// On a plain thread, since a runtime's timers would add up to a millisecond to every hop.
 fn deliver(mut chunks: mpsc::UnboundedReceiver<Chunk>) {
+    let mut woke = Instant::now();
     while let Some((bytes, due, place)) = chunks.blocking_recv() {
-        thread::sleep(due.saturating_duration_since(Instant::now()));
+        if due > woke {
+            thread::sleep(due.max(woke + LEAST_SLEEP).saturating_duration_since(Instant::now()));
+            woke = Instant::now();
+        }
         place.send(bytes);
     }
 }
@@ -133,15 +142,27 @@ async fn link(mut dialer: TcpStream, to: SocketAddr, path: Path, line: Line) -> 
     Ok(())
 }
 
+/// None at the end. All connections share one buffer, since clearing thousands would stall a load's start.
+async fn read_chunk(from: &mut ReadHalf<'_>) -> Option<Vec<u8>> {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
+    let read = poll_fn(|context| {
+        BUFFER.with_borrow_mut(|buffer| {
+            let mut read = ReadBuf::new(buffer);
+            Pin::new(&mut *from).poll_read(context, &mut read).map_ok(|()| read.filled().to_vec())
+        })
+    });
+    read.await.ok().filter(|bytes| !bytes.is_empty())
+}
+
 async fn relay(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, path: &Path, line: &Line) {
     let (places, mut arrived) = mpsc::channel::<Vec<u8>>(CHUNKS_IN_FLIGHT);
     let read = async move {
-        let (mut buffer, mut recent, mut recent_bytes) = (vec![0; CHUNK_BYTES], VecDeque::new(), 0);
-        while let Ok(length @ 1..) = from.read(&mut buffer).await
+        let (mut recent, mut recent_bytes) = (VecDeque::new(), 0);
+        while let Some(bytes) = read_chunk(&mut from).await
             && let Ok(place) = places.clone().reserve_owned().await
         {
-            let now = Instant::now();
-            let _failed = line.send((buffer[..length].into(), now + path.delay, place));
+            let (now, length) = (Instant::now(), bytes.len());
+            let _failed = line.send((bytes, now + path.delay, place));
             recent.push_back((now + 2 * path.delay, length));
             recent_bytes += length;
             while let Some((acknowledged_at, length)) =
