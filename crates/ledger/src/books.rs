@@ -79,6 +79,12 @@ pub(crate) const LONGEST_TTL: Key = key(0x74);
 pub(crate) const GLUE_QUEUE: Key = key(0x76);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
+/// The Unix time of the last thaw, if there has been one.
+pub(crate) const LAST_THAW: Key = {
+    let mut key = FROZEN;
+    key[19] = 1;
+    key
+};
 /// Present once the cluster has had a serial period.
 pub(crate) const TICKER: Key = key(0x7a);
 /// Present unless the entries of names are kept by the [old rules](crate::legacy::names).

@@ -1,5 +1,6 @@
-//! How levels 6 to 8 executed orders.
+//! How levels 6 to 9 executed orders.
 //!
+//! Level 9 bound them to fewer counts.
 //! Level 8 carried orders out as today, and differs in their conditions. It bound most to a value, and
 //! *switches* such as `lock` to the count of their opposites. Levels 6 and 7 also checked less.
 
@@ -15,7 +16,11 @@ use crate::{
     update::records_bytes,
 };
 use domain::base::{ToName, iana::Rtype};
-use septet_zone::{Delegation, Name, Owner, Record, import, proof, rules::parts, trie::Key};
+use septet_zone::{
+    Delegation, Name, Owner, Record, import, proof,
+    rules::parts,
+    trie::{Key, Overlay},
+};
 
 /// A nonce began so if the order lacked its condition on purpose.
 const UNCONDITIONAL: &[u8] = b"ANY.";
@@ -43,6 +48,22 @@ pub(crate) fn ignores(level: Level, action: &Action) -> bool {
 /// The level that carries out a new order while old data bars the raise. Otherwise the raise comes first.
 pub(crate) fn barred_level(state: &State) -> Option<Level> {
     (!state.nested_names().is_empty()).then_some(state.progress.level)
+}
+
+/// Whether an order was bound only to the subjects that it sets, and a freeze to nothing.
+pub(crate) fn relates_no_kinds(level: Level) -> bool {
+    level < Level::V10
+}
+
+/// Whether `action` is a thaw that is bound to the next freeze, since none is in force.
+pub(crate) fn awaits_a_freeze(office: &Office, action: &Action) -> bool {
+    office.progress.level < Level::V10 && office.is_idle_thaw(action)
+}
+
+/// Whether `books` from below level 10 show that there may have been a thaw. Levels 6 and 7 noted none.
+pub(super) fn may_have_thawed(books: &Overlay) -> bool {
+    crate::operators::freezes(books) > 0
+        || books.get(&switch_key(Switch::Thaw as u8, b"")).is_some()
 }
 
 /// Whether a list had no word for a name that was already as ordered.

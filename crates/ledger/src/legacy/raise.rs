@@ -145,6 +145,9 @@ fn to_level_9(Ledger { zone, books, progress, affairs, .. }: &mut Ledger, block:
 fn to_level_10(ledger: &mut Ledger) {
     // Simplex's terms can change only where an epoch begins.
     ledger.seat_anew();
+    if super::orders::may_have_thawed(&ledger.books) {
+        ledger.books.put(books::LAST_THAW, Some(books::encode(&ledger.progress.latest_date_s())));
+    }
     ledger.progress.level = Level::V10;
 }
 

@@ -41,7 +41,9 @@ impl Office<'_> {
             && mandate.check_approvals(self.cluster, &self.affairs.roster).is_ok();
         if is_due {
             let decision = legacy::orders::decide(self, mandate).unwrap_or_else(|| {
-                mandate.proposal.action.check_is_bound().and_then(|()| self.act(mandate))
+                mandate.proposal.action.check_is_bound()?;
+                self.check_age(&mandate.proposal)?;
+                self.act(mandate)
             });
             self.books.put(key, Some(books::encode(&decision)));
         }

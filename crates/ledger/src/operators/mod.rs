@@ -16,6 +16,7 @@ mod records;
 mod verb;
 
 pub(crate) use apply::{Office, is_key};
+pub(crate) use counts::freezes;
 pub use preview::{Preview, Prior};
 pub(crate) use records::{Rrset, is_address};
 pub use verb::{NameObjection, Verb};
@@ -293,6 +294,10 @@ pub enum Objection {
     LevelNotReached,
     #[error("only the names that keep the cluster at an old level can change: see `septet status`")]
     Barred,
+    #[error(
+        "it was proposed without the sites, and may be older than the last thaw: propose it again"
+    )]
+    MayUndoThaw,
 }
 
 impl Action {
@@ -303,7 +308,7 @@ impl Action {
 
     /// Whether its kind is carried out only under a condition. All are, but for these:
     ///
-    /// - A freeze may be kept ready for an emergency, and undoes no data.
+    /// - A freeze may be proposed while the sites are down. Its expiry then binds it.
     /// - An order to take the date back is proposed while the log stands still. The log's odometer binds it.
     /// - An order to raise the level changes nothing.
     /// - Those of a rescue are not for the log. Their estate and step bind them.
@@ -365,6 +370,11 @@ impl Proposal {
     /// What operators sign, and compare.
     pub fn id(&self) -> Hash {
         crate::digest("septet 1 proposal", self)
+    }
+
+    /// The earliest Unix time at which it can have been approved.
+    pub fn earliest_s(&self) -> u64 {
+        u64::from(self.expires_s).saturating_sub(Mandate::MAX_LIFETIME_S)
     }
 
     /// Whether no block after `progress` can take it, whatever any wall clock says. Only an order to

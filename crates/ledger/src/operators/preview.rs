@@ -104,7 +104,7 @@ pub struct Preview {
     pub height: u64,
     /// What the log would decide.
     pub decision: Decision,
-    /// Its condition, if its kind [needs one](Action::needs_condition).
+    /// Its condition, if it is a freeze or its kind [needs one](Action::needs_condition).
     pub prior: Option<Prior>,
 }
 
@@ -156,6 +156,7 @@ impl Action {
                 self,
                 Self::CancelReplacement { .. }
                     | Self::SetDelays(_)
+                    | Self::Freeze
                     | Self::Thaw
                     | Self::RaiseSerial { .. }
                     | Self::SetSerialPeriod { .. }
@@ -206,8 +207,9 @@ impl Office<'_> {
     /// The condition that the plain `action` would get now.
     pub(crate) fn prior(&self, action: &Action) -> Option<Prior> {
         let value = || self.value(action).map(Box::new);
-        action
-            .needs_condition()
+        let takes_one =
+            *action == Action::Freeze && !legacy::orders::relates_no_kinds(self.progress.level);
+        (action.needs_condition() || takes_one)
             .then(|| Prior::Counted { orders: self.counts(action), value: value() })
     }
 

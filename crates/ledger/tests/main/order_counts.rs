@@ -8,7 +8,7 @@ use crate::{
 use ed25519_dalek::SigningKey;
 use septet_ledger::{
     Delays, DeletionLimit, Level, Quota, Registrar, Role, SerialPeriod, SiteCard,
-    operators::{Action, Decision, Objection, Operator, Preview, Prior, Verb},
+    operators::{Action, Decision, Mandate, Objection, Operator, Preview, Prior, Verb},
     testing::{Log, administrator_key, operator_key},
 };
 use std::collections::BTreeSet;
@@ -216,20 +216,14 @@ fn an_order_of_any_kind_is_refused_once_another_has_done_and_undone_the_same() {
 #[test]
 fn orders_on_different_subjects_can_await_approval_together() {
     let mut it = Registry::of(Level::NEWEST, "a NS a.\nb NS a.\n");
-    let records = |rtype: &str, data: &str| Action::SetRecords {
-        name: "nic.quill.".into(),
-        rtype: rtype.into(),
-        ttl: 60,
-        data: vec![data.into()],
-    };
     let all = [
         move_to("a", Some("r2")),
         move_to("b", Some("r2")),
         names(Verb::Hold, "a"),
         names(Verb::Lock, "a"),
         names(Verb::Reserve, "a"),
-        records("A", "192.0.2.1"),
-        records("AAAA", "2001:db8::1"),
+        records("nic", "A", &["192.0.2.1"]),
+        records("nic", "AAAA", &["2001:db8::1"]),
         Action::Suspend { registrar: "r1".into() },
         Action::Suspend { registrar: "r2".into() },
         Action::SetRole { registrar: "r1".into(), role: Role::DsOnly },
@@ -262,48 +256,86 @@ fn an_order_undoes_no_newer_one_of_another_kind() {
     assert_eq!(submit(log, kept), Err(Objection::Changed));
 }
 
-#[test]
-#[should_panic(expected = "all three older orders take effect")]
-fn known_bug_h18_an_older_order_deletes_or_frees_no_name_after_a_newer_one_about_it() {
-    let records = |label: &str, rtype: &str, data: &[&str]| Action::SetRecords {
+fn records(label: &str, rtype: &str, data: &[&str]) -> Action {
+    Action::SetRecords {
         name: format!("{label}.quill."),
         rtype: rtype.into(),
         ttl: 60,
         data: data.iter().map(|it| it.to_string()).collect(),
-    };
-    let scenes = [
-        (records("ink", "NS", &[]), vec![names(Verb::Lock, "ink")]),
-        (records("ink", "NS", &[]), vec![records("ns.ink", "A", &["192.0.2.2"])]),
-        (
-            Action::Disown { name: "co.quill.".into() },
-            vec![records("www.co", "A", &["192.0.2.3"]), records("www.co", "A", &[])],
-        ),
-    ];
-    let takes_effect = scenes.map(|(older, newer)| {
-        let log = &mut Registry::of(Level::NEWEST, "ink NS ns.ink\nns.ink A 192.0.2.1\n").log;
-        let scene = [move_to("ink", None), records("co", "TXT", &["x"]), records("co", "TXT", &[])];
-        scene.iter().for_each(|it| carry_out(log, it));
-        let kept = bound(log, &older);
-        newer.iter().for_each(|it| carry_out(log, it));
-        submit(log, kept).is_ok()
-    });
-    assert_ne!(takes_effect, [true; 3], "all three older orders take effect");
-    assert_eq!(takes_effect, [false; 3]);
+    }
 }
 
+/// Bug H18.
 #[test]
-#[should_panic(expected = "both kept orders take effect")]
-fn known_bug_h18_a_kept_freeze_or_thaw_undoes_no_later_order() {
-    let (freeze, thaw) = (Action::Freeze, Action::Thaw);
-    let scenes = [(&freeze, vec![&freeze, &thaw]), (&thaw, vec![&freeze])];
-    let takes_effect = scenes.map(|(older, newer)| {
+fn an_older_order_deletes_or_frees_no_name_after_a_newer_one_about_it() {
+    let (delete, free) = (records("ink", "NS", &[]), Action::Disown { name: "co.quill.".into() });
+    let come_and_go = |name| vec![records(name, "A", &["192.0.2.3"]), records(name, "A", &[])];
+    let scenes = [
+        (delete.clone(), vec![names(Verb::Lock, "ink")]),
+        (delete.clone(), vec![records("NS.ink", "A", &["192.0.2.2"])]),
+        (delete.clone(), vec![names(Verb::Hold, "ink"), names(Verb::Release, "ink")]),
+        (delete, vec![names(Verb::Reserve, "ink")]),
+        (records("ink", "NS", &["other."]), vec![names(Verb::Lock, "ink")]),
+        (records("ns.ink", "A", &[]), vec![names(Verb::Lock, "ink")]),
+        (records("ns.ink", "A", &[]), vec![records("ink", "NS", &["ns.ink.quill.", "other."])]),
+        (free.clone(), come_and_go("www.co")),
+        (free.clone(), come_and_go("co")),
+        (free, vec![names(Verb::Reserve, "a.b.co")]),
+        (names(Verb::Disown, "co"), vec![names(Verb::Reserve, "co")]),
+    ];
+    for (older, newer) in scenes {
+        let submit_after = |newer: &[Action]| {
+            let log = &mut Registry::of(Level::NEWEST, "ink NS ns.ink\nns.ink A 192.0.2.1\n").log;
+            carry_out(log, &move_to("ink", None));
+            come_and_go("co").iter().for_each(|it| carry_out(log, it));
+            let kept = bound(log, &older);
+            newer.iter().for_each(|it| carry_out(log, it));
+            submit(log, kept)
+        };
+        assert_eq!(submit_after(&newer), Err(Objection::Changed), "{older:?} after {newer:?}");
+        assert_eq!(submit_after(&come_and_go("other")), Ok(()), "{older:?}");
+    }
+}
+
+/// Bug H18.
+#[test]
+fn a_kept_freeze_or_thaw_undoes_no_later_order() {
+    let (freeze, thaw) = (&Action::Freeze, &Action::Thaw);
+    for (older, newer, decision) in [
+        (freeze, vec![freeze, thaw], Err(Objection::Changed)),
+        (freeze, vec![thaw], Err(Objection::Changed)),
+        (thaw, vec![freeze], Err(Objection::Changed)),
+        (freeze, vec![freeze], Ok(())),
+    ] {
         let log = &mut Log::serving(1, 1);
         let kept = bound(log, older);
-        newer.into_iter().for_each(|it| carry_out(log, it));
-        submit(log, kept).is_ok()
-    });
-    assert_ne!(takes_effect, [true; 2], "both kept orders take effect");
-    assert_eq!(takes_effect, [false; 2]);
+        newer.iter().for_each(|it| carry_out(log, it));
+        assert_eq!(submit(log, kept), decision, "{older:?} after {newer:?}");
+    }
+}
+
+/// Bug H18.
+#[test]
+fn a_freeze_without_counts_is_refused_if_it_may_be_older_than_a_thaw() {
+    let freeze_for_a_week = |log: &Log| {
+        let mut mandate = log.mandate_as_it_is(Action::Freeze);
+        mandate.proposal.expires_s = (log.time_ms / 1000 + Mandate::MAX_LIFETIME_S) as u32;
+        (1..=2).for_each(|it| mandate.approve(&operator_key(it)));
+        mandate
+    };
+    for level in [Level::V9, Level::NEWEST] {
+        let log = &mut Log::serving_at(level, 1, 1);
+        assert_eq!(submit(log, Action::Freeze), Ok(()));
+        let kept = freeze_for_a_week(log);
+        // The raise cannot tell whether a freeze of level 9 had its thaw, or when.
+        match level {
+            Level::V9 => drop(log.raise()),
+            _ => carry_out(log, &Action::Thaw),
+        }
+        assert_eq!(post(log, &kept), Some(Err(Objection::MayUndoThaw)));
+        log.time_ms += 2_000;
+        assert_eq!(post(log, &freeze_for_a_week(log)), Some(Ok(())));
+    }
 }
 
 #[test]

@@ -155,12 +155,10 @@ fn a_release_lifts_no_hold_that_a_registrar_has_made_since() {
 
 /// Bug 777.
 #[test]
-fn a_thaw_that_is_kept_ready_ends_only_the_next_freeze() {
+fn a_thaw_ends_only_the_freeze_that_was_in_force_when_it_was_proposed() {
     let mut log = Log::serving(1, 1);
     for _ in 0..2 {
         let kept_ready = bound(&log, Action::Thaw);
-        order(&mut log, Action::Freeze).unwrap();
-        assert_eq!(order(&mut log, kept_ready.clone()), Ok(()));
         order(&mut log, Action::Freeze).unwrap();
         assert_eq!(order(&mut log, kept_ready), Err(Objection::Changed));
         let in_time = bound(&log, Action::Thaw);

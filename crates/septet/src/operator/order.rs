@@ -82,6 +82,10 @@ impl Order {
         };
         say(format_args!("proposal {} for {}", hex::encode(&id[..8]), cluster.origin));
         say(format_args!("  to {words}"));
+        if proposal.action == Action::Freeze {
+            let since = date(proposal.earliest_s());
+            say(format_args!("    provided that there has been no thaw since {since}"));
+        }
         say(format_args!("  valid until {}", date(proposal.expires_s.into())));
     }
 }

@@ -39,7 +39,7 @@ impl Inquiry {
         wish: Wish,
     ) -> Result<Vec<Action>> {
         let mut sites = self.sites(cluster, genesis_file)?;
-        if !matches!(wish, Wish::Freeze) && sites.dnskey.is_empty() {
+        if sites.dnskey.is_empty() {
             learn_key(cluster, &mut sites);
         }
         match wish.list()? {
@@ -92,7 +92,9 @@ fn bind_list(sites: &septet_client::Cluster, parts: Vec<Part>) -> Result<Vec<Act
 fn action(cluster: &Cluster, sites: &septet_client::Cluster, mut wish: Wish) -> Result<Action> {
     let mut action = wish.clone().into_action(cluster, sites)?;
     check_offline(cluster, &action)?;
-    if !action.needs_condition() {
+    if action == Action::Freeze {
+        return Ok(freeze(sites));
+    } else if !action.needs_condition() {
         return Ok(action);
     }
     let mut told = checked(sites, &action, preview(sites, &action))?;
@@ -120,6 +122,19 @@ fn action(cluster: &Cluster, sites: &septet_client::Cluster, mut wish: Wish) -> 
         ensure!(!data.is_empty(), "{name} has no {rtype} records to delete");
     }
     Ok(told.bind(action))
+}
+
+/// An emergency may be no time to ask the sites, so this one order can do without them.
+fn freeze(sites: &septet_client::Cluster) -> Action {
+    let action =
+        preview(sites, &Action::Freeze).map_or(Action::Freeze, |it| it.bind(Action::Freeze));
+    if action == Action::Freeze {
+        note(
+            "the sites have not told how many thaws there have been, so any thaw in the week before \
+             this freeze expires makes it void. With --valid-for 7d only a later thaw does",
+        );
+    }
+    action
 }
 
 /// As [`check_offline`], for a file that someone else may have written.

@@ -89,6 +89,9 @@ pub(super) fn run(
         [None] => (UNKNOWN, IS_UNKNOWN.into()),
         _ => sum_up(&order, &outcomes),
     };
+    if status == SAVED && *order.first().proposal.action.plain() == Action::Thaw {
+        say("a freeze that was kept ready is now void: prepare another");
+    }
     say(words);
     Ok(status.into())
 }

@@ -62,7 +62,10 @@ pub(super) fn describe(action: &Action, cluster: &Cluster) -> String {
         Action::IfUnchanged { prior, order } => {
             let condition = match (prior, &**order) {
                 (Prior::Counted { value: None, .. }, Action::Thaw) => {
-                    "it ends the freeze that was in force when it was proposed, or else the next one".into()
+                    "there has been no freeze and no thaw since it was proposed".into()
+                }
+                (Prior::Counted { value: None, .. }, Action::Freeze) => {
+                    "there has been no thaw since it was proposed".into()
                 }
                 (Prior::Records { .. }, Action::SetRecords { .. }) => condition(prior),
                 // Only in files of level 8.

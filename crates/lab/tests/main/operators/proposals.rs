@@ -104,8 +104,12 @@ fn an_order_that_was_put_aside_undoes_no_newer_one_although_the_old_value_has_co
         shell.fail(&format!("operator submit {file}"), "has changed since it was proposed");
     }
     prepare(&shell, "thaw.json", "thaw");
-    ["freeze", "thaw", "freeze"].iter().for_each(|it| order(&shell, it));
+    prepare(&shell, "freeze.json", "freeze");
+    order(&shell, "freeze");
     shell.fail("operator submit thaw.json", "has changed since it was proposed");
+    prepare(&shell, "in-time.json", "thaw");
+    assert!(shell.succeed("operator submit in-time.json").contains("prepare another"));
+    shell.fail("operator submit freeze.json", "has changed since it was proposed");
 }
 
 #[test]
