@@ -26,7 +26,7 @@ pub(super) fn is_of_signer(rtype: Rtype) -> bool {
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Row {
-    /// Each record's type, data and TTL, sorted. Those of a held name are here too.
+    /// Each record's type, data and own TTL, sorted. Those of a held name are here too.
     records: Vec<(u16, Vec<u8>, u32)>,
     /// In the cluster's copy, if just this name is registered.
     pub owner: Option<Owner>,
@@ -44,26 +44,34 @@ impl Row {
 
     /// Whether the `cluster` serves something else than this row of the primary's.
     pub fn differs_from(&self, cluster: &Self) -> bool {
-        self.records != cluster.records || cluster.marks.holds.any() && self.has_ns()
+        self.served().ne(cluster.served()) || cluster.marks.holds.any() && self.has_ns()
     }
 
     pub fn records(self, name: Name) -> impl Iterator<Item = Record> {
-        self.records.into_iter().map(move |(rtype, rdata, ttl)| Record {
+        let record = |(rtype, rdata, ttl): (_, &[u8], _)| Record {
             name: name.clone(),
             rtype: Rtype::from_int(rtype),
             ttl,
-            rdata: rdata.into(),
+            rdata: rdata.to_vec().into(),
+        };
+        Vec::from_iter(self.served().map(record)).into_iter()
+    }
+
+    /// Its records, each with the lowest TTL of its RRset, as in an import (RFC 2181 section 5.2).
+    fn served(&self) -> impl Iterator<Item = (u16, &[u8], u32)> {
+        self.records.chunk_by(|a, b| a.0 == b.0).flat_map(|rrset| {
+            let ttl = rrset.iter().fold(u32::MAX, |ttl, it| ttl.min(it.2));
+            rrset.iter().map(move |it| (it.0, &it.1[..], ttl))
         })
     }
 
-    /// Its whole RRset takes its TTL, as in an update.
     pub fn add(&mut self, rtype: Rtype, ttl: u32, rdata: &[u8]) {
         if is_of_signer(rtype) {
             return;
         }
-        self.records.iter_mut().filter(|it| it.0 == rtype.to_int()).for_each(|it| it.2 = ttl);
-        if let Err(at) = self.find(rtype, rdata) {
-            self.records.insert(at, (rtype.to_int(), rdata.into(), ttl));
+        match self.find(rtype, rdata) {
+            Ok(at) => self.records[at].2 = ttl,
+            Err(at) => self.records.insert(at, (rtype.to_int(), rdata.into(), ttl)),
         }
     }
 
@@ -126,13 +134,19 @@ pub(super) fn subtree(name: &Name) -> Range<Vec<u8>> {
 mod tests {
     use super::*;
 
-    /// The import takes the lowest, as RFC 2181 section 5.2 says.
+    /// Bug 2016.
     #[test]
-    fn known_bug_2016_an_rrset_with_unequal_ttls_takes_the_last() {
-        let mut row = Row::default();
-        row.add(Rtype::A, 100, &[192, 0, 2, 1]);
-        row.add(Rtype::A, 200, &[192, 0, 2, 2]);
-        assert_eq!(Vec::from_iter(row.records.iter().map(|it| it.2)), [200, 200]);
+    fn an_rrset_with_unequal_ttls_has_the_lowest_that_is_left() {
+        let ttls = |row: &Row| Vec::from_iter(row.clone().records(Name::root()).map(|it| it.ttl));
+        let (mut primary, mut cluster) = <(Row, Row)>::default();
+        for (host, ttl) in [(1, 200), (2, 100), (3, 300)] {
+            primary.add(Rtype::A, ttl, &[192, 0, 2, host]);
+            cluster.add(Rtype::A, 100, &[192, 0, 2, host]);
+        }
+        assert_eq!((ttls(&primary), primary.differs_from(&cluster)), (vec![100; 3], false));
+        primary.add(Rtype::NS, 900, &[0]);
+        primary.delete(Rtype::A, &[192, 0, 2, 2]);
+        assert_eq!(ttls(&primary), [200, 200, 900]);
     }
 
     #[test]
