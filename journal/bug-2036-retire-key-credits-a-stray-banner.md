@@ -6,11 +6,10 @@
 
 **Cause.** The banner's name went to the next reply, from whichever tool.
 
-**Fix.** Only dig before 9.18 needs its banner, since later ones name the server in their `SERVER` line. A reply whose server line has any other form no longer takes the banner's name.
-Demanding `;; Got answer:` after the banner would not do, since `dig +nocmd` prints that too.
+**The first fix** kept the banner only for replies of dig before 9.18, which has no name in its `SERVER` line. But `dig +noall +cmd` followed by `dig +nocmd` prints the same text as one honest call.
 
-**Cost.** None.
+**Fix.** No banner counts, and the code that read it is gone. A reply is credited only by its own `SERVER` line: by the name there, or by an address that the file gives for the server.
 
-**What remains.** `dig +noall +cmd` followed by `dig +nocmd` prints the same text as one honest call, if the second dig is older than 9.18 or has `+nostats`.
+**Cost.** With a dig before 9.18, or `+nostats`, the command refuses. The first needs the servers' addresses in the file, as `kdig` and `drill` do.
 
-**Test.** `a_reply_counts_for_the_name_by_which_dig_called_and_only_for_the_true_parent`. Its older cases now have the line as dig 9.16 prints it, without `(UDP)`.
+**Test.** `a_reply_counts_for_the_name_by_which_dig_called_and_only_for_the_true_parent`.

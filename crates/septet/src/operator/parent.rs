@@ -78,8 +78,8 @@ fn judge(text: &str, origin: &Name, order: (u16, u32), keys: &ZoneKeys) -> Resul
     let lacking = Vec::from_iter(lacking.map(|it| it.fmt_with_dot().to_string()));
     ensure!(
         lacking.is_empty(),
-        "it has no reply from {}: ask each server by its name with dig, or add the replies that \
-         give its addresses",
+        "it has no reply from {}: ask each server by its name with dig 9.18 or later, or add the \
+         replies that give its addresses",
         lacking.join(", ")
     );
     Ok(format!("servers of the parent that have replied: {0}, of {0} that it names", servers.len()))
@@ -296,7 +296,7 @@ mod tests {
         }
     }
 
-    /// dig 9.18 names the server in its last lines, and 9.16 only in its first.
+    /// Bug 2036. dig 9.18 names the server in its last lines, and 9.16 only in its first.
     #[test]
     fn a_reply_counts_for_the_name_by_which_dig_called_and_only_for_the_true_parent() {
         let origin: Name = "quill.co.example.".parse().unwrap();
@@ -316,10 +316,10 @@ mod tests {
         };
         let parent = "co.example.";
         for (second, expected) in [
-            (["@b", "::2#53(::2)"], "replied: 2, of 2"),
             (["@a @B.", "::2#53(B.)"], "replied: 2, of 2"),
             (["@b", "::2#53(b) (UDP)"], "replied: 2, of 2"),
-            // The first line is left over from another call, and this reply is from dig 9.18 or drill.
+            // The first line is left over from another call, and this reply is from dig or drill.
+            (["@b", "::1#53(::1)"], "no reply from b."),
             (["@b", "::1#53(::1) (UDP)"], "no reply from b."),
             (["@b", "::1"], "no reply from b."),
             (["@a @b", "::1#53(::1)"], "no reply from b."),

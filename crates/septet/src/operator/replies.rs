@@ -8,8 +8,6 @@ use septet_zone::Name;
 use std::{collections::BTreeSet, net::IpAddr};
 
 const HEADER: &str = "->>header<<-";
-/// dig repeats its arguments after this.
-const BANNER: &str = "<<>> dig ";
 /// Comments by which the tools say that a query has got no reply.
 const FAILURES: [&str; 4] =
     ["no servers could be reached", "error:", "can't resolve", "couldn't get address"];
@@ -21,7 +19,7 @@ pub(super) struct Reply {
     pub line: usize,
     /// Its flags, and the other words of its header such as `noerror`, in lower case.
     header: Vec<String>,
-    /// The name by which its server was called. Only dig prints that.
+    /// The name by which its server was called. Only dig prints that, from 9.18 on.
     pub server_name: Option<Name>,
     pub server_address: Option<IpAddr>,
     /// The type in its question, in lower case.
@@ -48,7 +46,6 @@ pub(super) struct Record {
 pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let (mut replies, mut lines) = (Vec::<Reply>::new(), (1..).zip(text.lines().map(str::trim)));
-    let mut called = None;
     while let Some((number, line)) = lines.next() {
         let lower = line.to_ascii_lowercase();
         ensure!(
@@ -56,17 +53,8 @@ pub(super) fn read(text: &str) -> Result<Vec<Reply>> {
             "line {number}: a server has not replied, so ask all of them again"
         );
         if line.starts_with(';') {
-            if lower.contains(BANNER) {
-                let servers = lower.split_whitespace().filter_map(|it| it.strip_prefix('@'));
-                called = <[_; 1]>::try_from(Vec::from_iter(servers))
-                    .ok()
-                    .and_then(|[it]| it.parse().ok());
-            } else if lower.contains(HEADER) {
-                replies.push(Reply {
-                    line: number,
-                    server_name: called.take(),
-                    ..Reply::default()
-                });
+            if lower.contains(HEADER) {
+                replies.push(Reply { line: number, ..Reply::default() });
             }
             let mut headless = Reply::default();
             let is_first = replies.last_mut().unwrap_or(&mut headless).take_comment(&lower);
@@ -127,11 +115,9 @@ impl Reply {
             let server = rest.split_whitespace().next().unwrap_or_default();
             self.server_address = server.split(['#', '@']).next().and_then(|it| it.parse().ok());
             let name = server.split(['(', ')']).nth(1).filter(|_| server.contains('#'));
+            // Rule: no banner names the server, since one may be left over from an earlier call.
             let name = name.filter(|it| it.parse::<IpAddr>().is_err());
-            // Only dig before 9.18, which adds no `(UDP)`, leaves the name to its banner. For any other
-            // tool a banner may be left over from an earlier call.
-            let called = self.server_name.take().filter(|_| rest == server && rest.contains('#'));
-            self.server_name = name.and_then(|it| it.parse().ok()).or(called);
+            self.server_name = name.and_then(|it| it.parse().ok());
             "server"
         } else {
             if self.section == "question section:" && self.qtype.is_none() {
