@@ -3,7 +3,7 @@
 //! ```text
 //! ; septet export: this file is whole only if it has the closing line
 //! ; septet version: cluster=5f0c1e2a9b3d4c77 height=812 serial=2027010144 time_ms=1798773754000 root=<hex>
-//! ; septet stamp: cluster=5f0c1e2a9b3d4c77 changes=81234 time_ms=1798773753000 export=<hex>.
+//! ; septet stamp: cluster=5f0c1e2a9b3d4c77 changes=81234 time_ms=1798773753000 chain=<hex> export=<hex>.
 //! ...
 //! ; septet export ends: 1204 records, checksum 0000025a9c3e11f7
 //! ```

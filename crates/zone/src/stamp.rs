@@ -1,7 +1,7 @@
 //! The comment line by which a file says how far a cluster had come before the file's data was read.
 //!
 //! ```text
-//! ; septet stamp: cluster=5f0c1e2a9b3d4c77 changes=81234 time_ms=1798773754000.
+//! ; septet stamp: cluster=5f0c1e2a9b3d4c77 changes=81234 time_ms=1798773754000 chain=<hex>.
 //! ```
 //!
 //! An export's own stamp also names that export, by `export=` and the start of its root. So it can be
@@ -21,6 +21,9 @@ pub struct Stamp {
     pub changes: u64,
     /// The time of the newest version, since 1970. Unlike the count, no rollback sets it back.
     pub time_ms: u64,
+    /// Tells its history from one that has the same count after a rollback: how the chain's hash starts,
+    /// before the open volume and with it. Release 0.3.0 wrote none.
+    pub chain: Option<[[u8; 8]; 2]>,
 }
 
 impl Stamp {
@@ -47,6 +50,13 @@ impl Stamp {
             cluster: hex::FromHex::from_hex(value("cluster=")?).ok()?,
             changes: value("changes=")?.parse().ok()?,
             time_ms: value("time_ms=")?.parse().ok()?,
+            chain: match value("chain=") {
+                Some(text) => {
+                    let (start, end) = text.split_once('-')?;
+                    Some([hex::FromHex::from_hex(start).ok()?, hex::FromHex::from_hex(end).ok()?])
+                }
+                None => None,
+            },
         })
     }
 }
@@ -58,7 +68,11 @@ fn export_word(root: &Hash) -> String {
 /// The whole line.
 impl fmt::Display for Stamp {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { cluster, changes, time_ms } = self;
-        write!(f, "{STAMP} cluster={} changes={changes} time_ms={time_ms}.", hex::encode(cluster))
+        let Self { cluster, changes, time_ms, chain } = self;
+        write!(f, "{STAMP} cluster={} changes={changes} time_ms={time_ms}", hex::encode(cluster))?;
+        if let Some(hashes) = chain {
+            write!(f, " chain={}", hashes.map(hex::encode).join("-"))?;
+        }
+        f.write_str(".")
     }
 }

@@ -3,12 +3,15 @@
 use super::{
     Entry, Head, Link, MAX_VOLUMES, Part, Volume,
     head::key,
-    link::{NameKey, name_key},
+    link::{self, NameKey, name_key},
     volume::{self, Moment},
 };
 use crate::books::{self, CHAIN_DIGESTS, CHAIN_LINKS, CHAIN_VOLUMES};
 use bytes::Bytes;
-use septet_zone::{Name, trie::Trie};
+use septet_zone::{
+    Name,
+    trie::{Hash, Trie},
+};
 
 /// Gives a part of a volume, if it can. What it gives is verified.
 pub type Archive<'a> = &'a dyn Fn(&Volume, Part) -> Option<Bytes>;
@@ -75,6 +78,25 @@ impl Chain {
         self.head.forgotten.map(|it| it.1)
     }
 
+    /// What names its end in a [stamp](septet_zone::stamp::Stamp::chain).
+    pub(crate) fn mark(&self) -> [[u8; 8]; 2] {
+        self.head.open.hashes.map(short)
+    }
+
+    /// The number before which its changes are surely those of the history that had this `mark`.
+    pub fn shared_with(&self, [start, end]: [[u8; 8]; 2], archive: Archive) -> u64 {
+        let Some(volume) = self.volumes().find(|it| short(it.hashes[0]) == start) else { return 0 };
+        let links = self.part(&volume, Part::Links, archive).unwrap_or_default();
+        let mut hash = volume.hashes[0];
+        for link in volume::split(&links) {
+            if short(hash) == end {
+                return Link::decode(link).0.first;
+            }
+            hash = link::extend(hash, link);
+        }
+        if self.mark() == [start, end] { self.head.changes } else { volume.changes.start }
+    }
+
     /// Whether the books have all links of `volume`.
     pub fn has_in_tail(&self, volume: &Volume) -> bool {
         let first = self.books.get(&key(CHAIN_LINKS, volume.links.start));
@@ -136,4 +158,8 @@ impl Chain {
         }
         Some(found)
     }
+}
+
+fn short(hash: Hash) -> [u8; 8] {
+    *hash.first_chunk().expect("32 bytes")
 }

@@ -122,8 +122,8 @@ pub struct LastChanges {
 impl LastChanges {
     /// The point that the history has reached.
     pub fn stamp(&self) -> Stamp {
-        let changes = self.chain.head.changes;
-        Stamp { cluster: self.cluster, changes, time_ms: self.claim.time_ms }
+        let (changes, chain) = (self.chain.head.changes, Some(self.chain.mark()));
+        Stamp { cluster: self.cluster, changes, time_ms: self.claim.time_ms, chain }
     }
 
     /// That of `name`, in the zone of `origin`. It reads as many volumes as that takes.

@@ -55,13 +55,21 @@ pub(super) struct Later {
 
 impl Later {
     /// The files may also lack what has changed for so long as `lag` before their stamps.
-    pub fn new(changes: LastChanges, ages: &[Age], lag: Option<Duration>) -> Result<Self> {
+    /// It reads the chain as far back as the files may be old.
+    pub fn new(
+        mut changes: LastChanges,
+        ages: &[Age],
+        lag: Option<Duration>,
+        archive: Archive,
+    ) -> Result<Self> {
         let (now, mut after_stamps) =
             (changes.stamp(), Since { changes: u64::MAX, time_s: u64::MAX });
         let mut time_s = u64::MAX;
         for age in ages {
             let (stamp, lag) = match *age {
-                Age::Unknown | Age::OldExport => (Stamp { changes: 0, time_ms: 0, ..now }, None),
+                Age::Unknown | Age::OldExport => {
+                    (Stamp { changes: 0, time_ms: 0, chain: None, ..now }, None)
+                }
                 Age::Stamped(stamp) => (stamp, lag.or(Some(DEFAULT_LAG))),
                 Age::Exported(stamp) => (stamp, lag),
             };
@@ -71,8 +79,12 @@ impl Later {
                  was saved since. Write it again after a new `septet stamp`, or add \
                  --undo-later-changes"
             );
-            // A count that the cluster has not reached is of a history that a rollback has ended.
-            let count = if stamp.changes <= now.changes { stamp.changes } else { 0 };
+            // After a rollback, the same numbers stand for other changes.
+            let count = match stamp.chain {
+                _ if stamp.changes > now.changes => 0,
+                Some(mark) => stamp.changes.min(changes.chain.shared_with(mark, archive)),
+                None => stamp.changes,
+            };
             after_stamps.changes = after_stamps.changes.min(count);
             // The history has whole seconds. Within the stamp's own, the count tells what is later.
             after_stamps.time_s = after_stamps.time_s.min(stamp.time_ms / 1000 + 1);
@@ -88,18 +100,9 @@ impl Later {
         let is_older_than_history =
             no_stamp == Some(Obstacle::OldExport) || no_stamp.is_some() && changes.has_earlier_life;
         let since = Since { time_s: time_s.min(after_stamps.time_s), ..after_stamps };
-        Ok(Self {
-            changes,
-            since: (!is_older_than_history).then_some(since),
-            no_stamp,
-            after_stamps,
-        })
-    }
-
-    /// Reads the chain as far back as the files may be old.
-    pub fn reach_back(mut self, archive: Archive) -> Self {
-        self.since.into_iter().for_each(|since| self.changes.reach_back(since, archive));
-        self
+        let since = (!is_older_than_history).then_some(since);
+        since.into_iter().for_each(|since| changes.reach_back(since, archive));
+        Ok(Self { changes, since, no_stamp, after_stamps })
     }
 
     /// How many changes it knows of.

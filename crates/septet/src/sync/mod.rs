@@ -208,8 +208,7 @@ fn make_plan(
                 format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
             })?;
             proven = Some(((changes.stamp().changes, changes.claim), Instant::now()));
-            let later = Later::new(changes, &files.ages, options.lag)?;
-            Some(later.reach_back(&septet_client::archive(cluster)))
+            Some(Later::new(changes, &files.ages, options.lag, &septet_client::archive(cluster))?)
         }
     };
     Ok((Plan::new(zone, &files, &sender, later.as_ref()), files, sender, proven))

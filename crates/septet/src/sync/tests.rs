@@ -127,7 +127,8 @@ impl Registry {
 
     /// The plan of a back end that is to undo no later change.
     fn careful_plan(&self, files: &Files, lag: Option<Duration>) -> anyhow::Result<Plan> {
-        let later = Later::new(self.last_changes(), &files.ages, lag)?;
+        let later =
+            Later::new(self.last_changes(), &files.ages, lag, septet_ledger::chain::NO_ARCHIVE)?;
         Ok(Plan::new(self.fetch(), files, &self.sender(BACKEND), Some(&later)))
     }
 
@@ -388,5 +389,24 @@ fn bad_files_are_refused_with_their_lines() {
     ] {
         let files = files_as_given(&zone, Some(&owners));
         assert!(format!("{:#}", files.err().unwrap()).contains(complaint), "{complaint}");
+    }
+}
+
+/// Bug 2027.
+#[test]
+fn more_glue_than_a_key_may_add_keeps_no_thiefs_server_in_the_dns() {
+    let hosts = String::from_iter((0..60).map(|it| format!("h{it}.big A 192.0.2.{it}\n")));
+    for (key, kept, obstacle) in [(REGISTRAR, 52, Some(Obstacle::BeyondRules)), (BACKEND, 61, None)]
+    {
+        let mut it =
+            Registry::new(Level::NEWEST, &format!("big NS z.big\nz.big A 192.0.2.99\n{hosts}"));
+        let [zone, owners] = it.export();
+        let deletions = String::from_iter((0..60).map(|it| format!("delete h{it}.big~\n")));
+        it.script(&(deletions + "delete z.big~\ndelete big~ NS\nadd big~ 60 NS evil."));
+        let found = it.plan_for(key, &files(&zone, Some(&owners)).unwrap());
+        assert_eq!(found.skipped.first().map(|it| it.1), obstacle);
+        assert_eq!(it.carry_out(key, &found), [Ok(())]);
+        let count = |text| it.content().iter().filter(|it| it.contains(text)).count();
+        assert_eq!(["evil", "192.0.2.99", "192.0.2."].map(count), [0, 1, kept]);
     }
 }

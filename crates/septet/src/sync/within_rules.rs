@@ -5,12 +5,15 @@
 
 use super::{
     plan::{Obstacle, Sender},
-    zone::{Domain, sorted},
+    zone::{Domain, is_glue, sorted},
 };
 use domain::base::iana::Rtype;
-use septet_ledger::update::{
-    is_allowed,
-    limits::{MAX_DS, MAX_NS, MAX_TTL_S},
+use septet_ledger::{
+    Role,
+    update::{
+        is_allowed,
+        limits::{MAX_DS, MAX_GLUE, MAX_NS, MAX_TTL_S},
+    },
 };
 use septet_zone::{Name, Record};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +40,11 @@ impl Sender {
                 records.retain(|it| it.rtype != rtype || places.next().is_some());
             }
         }
+        let had = old.records.iter().filter(|it| is_glue(it)).count();
+        let is_provider = wish.has_ns() && (had > MAX_GLUE || self.standing.role == Role::Backend);
+        if !is_provider && records.iter().any(|it| is_glue(it) && !is_present(it)) {
+            records = with_less_glue(records, MAX_GLUE.max(had));
+        }
         let new = Domain { records: sorted(records), ..wish.clone() };
         if new.has_ns() || !wish.has_ns() {
             let rest = (new != wish).then_some(Obstacle::BeyondRules);
@@ -46,6 +54,21 @@ impl Sender {
             Domain { records: old.records.clone(), holds: new.holds.with(self.holder()), ..new };
         (if old.has_ns() { held } else { old.clone() }, Some(Obstacle::NoAllowedServer))
     }
+}
+
+/// The name's own servers come first, and each RRset gets one address before any gets two.
+fn with_less_glue(records: Vec<Record>, limit: usize) -> Vec<Record> {
+    let (mut glue, mut rest): (Vec<_>, Vec<_>) = records.into_iter().partition(is_glue);
+    let servers = rest.iter().filter(|it| it.rtype == Rtype::NS);
+    let servers = BTreeSet::from_iter(servers.map(|it| &it.rdata[..]));
+    let mut counts = BTreeMap::new();
+    glue.sort_by_cached_key(|it| {
+        let count = counts.entry((it.name.clone(), it.rtype)).or_insert(0);
+        *count += 1;
+        (!servers.contains(it.name.as_slice()), *count)
+    });
+    rest.extend(glue.into_iter().take(limit));
+    rest
 }
 
 fn key(record: &Record) -> (&Name, Rtype, &[u8]) {

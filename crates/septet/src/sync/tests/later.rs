@@ -110,6 +110,19 @@ fn so_does_an_export_and_a_stamp_from_before_a_rollback() {
     }
 }
 
+/// K10. The lost history's dates were ahead, and the new one has passed its count.
+#[test]
+fn a_stamp_of_a_lost_history_hides_no_change_of_the_new_one() {
+    let [mut lost, mut it] = [(); 2].map(|()| Registry::new(Level::NEWEST, NAMES));
+    lost.log.time_ms += 60_000;
+    lost.script("add d~ 60 NS lost.");
+    let stamp = lost.last_changes().stamp();
+    ["delete b~", "delete c~"].iter().for_each(|line| it.script(line));
+    let found = plan(&it, &format!("{stamp}\n{APEX}{NAMES}d 60 NS lost.\n"), None).unwrap();
+    assert_eq!(changes(&found), ["change d"]);
+    assert_eq!(skipped(&found), ["b", "c"].map(|it| (it.into(), Obstacle::ChangedLater)));
+}
+
 /// Bug 882. The history of a restored cluster lacks all changes between two backups.
 #[test]
 fn an_export_of_another_cluster_says_nothing_of_its_age() {
@@ -315,7 +328,7 @@ fn a_name_is_proven_unchanged_behind_more_changes_than_the_books_hold() {
     // The change of `b` is in the first volume.
     let hides_one: Archive = &|volume, _| digests.get(&volume.number.max(1)).cloned();
     let plan = |archive| {
-        let later = Later::new(it.last_changes(), &files.ages, None).unwrap().reach_back(archive);
+        let later = Later::new(it.last_changes(), &files.ages, None, archive).unwrap();
         Plan::new(it.fetch(), &files, &it.sender(BACKEND), Some(&later))
     };
     for archive in [lacks_one, hides_one] {

@@ -88,7 +88,9 @@ fn no_name_that_anyone_has_touched_after_the_stamp_is_written() {
         let (files, zone) = (files(&file, None).unwrap(), it.fetch());
         disturb(&mut it, &mut rng, 4, &mut touched);
         let lag = *[None, Some(Duration::ZERO)].choose(&mut rng).unwrap();
-        let later = Later::new(it.last_changes(), &files.ages, lag).unwrap();
+        let later =
+            Later::new(it.last_changes(), &files.ages, lag, septet_ledger::chain::NO_ARCHIVE)
+                .unwrap();
         let plan = Plan::new(zone, &files, &it.sender(BACKEND), Some(&later));
         left_out += plan.skipped.len();
 
