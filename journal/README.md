@@ -813,7 +813,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2013](bug-2013-follow-misses-a-name-silently.md): `follow` neither made nor listed delegations below a held or empty name.
 - [Bug 2014](bug-2014-follow-misses-a-restore.md): after a busy primary was restored, the cluster differed from it for good.
 - [Bug 2015](bug-2015-follow-cannot-take-a-large-zone-from-knot.md): `follow` never got a second AXFR of 4 million names from Knot.
-- [Bug 2016](bug-2016-follow-takes-the-last-ttl.md): of unequal TTLs in an RRset, `follow` takes the last.
+- [Bug 2016](bug-2016-follow-takes-the-last-ttl.md): of unequal TTLs in an RRset, `follow` took the last.
 - [Bug 2020](bug-2020-undo-brings-a-thiefs-data-back.md): `undo` brought a thief's data back.
 - [Bug 2021](bug-2021-undo-revives-a-deleted-name.md): `undo` revived a name that its owner had deleted.
 - [Bug 2022](bug-2022-undo-with-an-age.md): the same `undo`, run again, reinstated the mistake.
@@ -839,7 +839,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H15](bug-h15-forgotten-pause.md): a missed pause was forgotten on a full disk.
 - [Bug H16](bug-h16-own-address-as-timekeeper.md): the machine's own second address passed as a timekeeper.
 - [Bug H17](bug-h17-retire-key-misses-a-server.md): `retire-key` missed a server of the parent.
-- [Bug H18](bug-h18-older-orders.md): an older order takes effect after a newer one.
+- [Bug H18](bug-h18-older-orders.md): an older order took effect after a newer one.
+- [K10](bug-k10-stamp-of-a-lost-history.md): `sync` took a stamp of a lost history for one of the present.
 - [Bug H19](bug-h19-capital-m-is-a-month.md): `--refresh 10M` was ten months.
 - [Bug H20](bug-h20-sound-settings-rejected.md): a warden rejected sound settings.
 - [Bug H21](bug-h21-stale-secondary.md): a guard calls a stale secondary up to date.

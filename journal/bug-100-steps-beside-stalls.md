@@ -66,3 +66,8 @@ It must vote in the one case, unless two hostile sites may stop updates for good
 
 **A review of the limit.** The first argument names a price, and does not show that no fix exists. If two sites' objection made the others wait for an order, nothing expired would take effect, and two liars could force that wait after three reboots (B14).
 That was not built, so this case is a known issue again. Only if the two honest sites are out of reach is there no fix: the other five then see what they see after a short stall beside two sites that are down.
+
+**Why counting two objections would not close it.** An objection counts once it is on the log, and the update can be in the very first block after the stall. Let a liar propose that block.
+The three rebooted sites and the two liars are a quorum for it, and no message of the two honest sites is needed. So no rule of execution can help, whatever number it counts.
+The three would have to withhold their votes until they have heard from every other site, or for some time. Waiting for all lets one dead site stop updates after a power cut of three, which is within the promises.
+Waiting for a time fails if the two are slow or cut off for longer, and lets two liars stop updates until an order after any three reboots. Both give up a promise within two faults, to narrow a case that takes five faulty sites and wrong clocks at all.

@@ -14,6 +14,13 @@ Each reading that brings changes is followed by a poll at once, so an agreement 
 
 **Cost.** One more query for the serial after each such reading. An agreement that comes and goes while the primary is out of reach does not count, and that name stays skipped.
 
-**What remains.** A primary that answers, but itself trails the registry by both changes, cannot be told from one that agrees.
+**What remains.** A primary that answers, but itself trails the registry by both changes, cannot be told from one that agrees. Take these two histories of a delegated name:
+
+1. The operators hold it and release it. The primary never shows the hold. Later the name expires, and the primary drops it.
+2. The operators hold it and release it. The primary lags, and then drops the name because of the hold.
+
+`follow` sees the same chain and the same transfers in both, and nothing bounds the lag. It must delete the name in the first, and must not in the second. A registration and its deletion give the same pair.
+Remembering each state that the primary has skipped would only choose the other error, and keep an expired name in the DNS for good, where this error ends when the primary catches up.
+A cure needs the primary's zone to say how many of the cluster's changes it has, which is a new interface to the registry.
 
 **Test.** `follow::a_copy_of_the_primary_from_before_a_release_or_a_deletion_does_not_agree_with_it` in the lab.

@@ -80,4 +80,7 @@ Counting deletions as bytes would have needed no new entry, but a braked key wou
 **The cost.** A sender has at most 8,192 deletions open. Near the brake a reply is 32 bytes longer, each deletion takes a round, and the updates behind it wait. Sites of 0.1.0 do not tell of their brake, so their signatures do not count together with those of new sites there.
 
 **What remains.** The brake's room also shrinks as creations leave its window. A back end's update is charged to owners that only execution finds, and to count the fullest of all quotas would slow a back end to one update a round whenever any registrar is full.
-A digest of the previous update under each SIG(0) would end all these cases for our own clients. It was not tried.
+A digest of the previous update under each SIG(0) would end all these cases for our own clients, and nothing less can.
+The proof under *The quota* uses only that B's signed bytes are those of a B that was sent alone. So any cure must either hold B back, at one update a round, or add to what B signs.
+The second is a new kind of prerequisite. Every site would look up one more outcome for each update, and would have to keep B undecided until A is executed or has expired, so that one lost update stalls all behind it.
+It would not help a stock client, whose SIG(0) no guard can extend. That is a new feature, and was not built.

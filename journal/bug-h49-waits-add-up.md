@@ -39,3 +39,7 @@ Another key or program can undo a change between two identical runs of `nsupdate
 | Delay every NOERROR to `nsupdate` | It is complete, but every script falls from about 20 updates a second to one, which is the harm of [H28](bug-h28-one-key-fills-the-table.md) for everybody |
 
 There is no third way while the same bytes get the same outcome. When a site gives the first reply, it cannot know whether the change will be undone. If it replies within the second, the client can make those bytes again, and nothing tells them from a retransmission.
+
+A site could also withhold the stored outcome, and answer SERVFAIL to a copy that comes within seconds if another program has changed its names since. That is [the guess of 0.2.0](same-bytes-same-outcome.md) with a narrower trigger.
+A guard asks again until it has an outcome, and would so get the stale one after all. If it gave up instead, the winner of a race for a name would be told that it had failed whenever its copies reached some sites late, which is bug 1541.
+A second run that is delayed on its way would still pass. So this is no cure either.

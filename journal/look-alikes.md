@@ -25,6 +25,14 @@ They all take them. But `knotd` 3.2 with `zonemd-verify` rejected the ZONEMD of 
 **What remains.** A back end registers what its customers ask for. One of them can take the hash of a name that is not yet registered, and resolvers that have asked for the look-alike before the hold keep what its servers said until
 its TTL ends. The glue that a hold changes goes through [a queue](bug-h2-holds-of-look-alikes.md).
 
+**Two further cures for that (K15) fail.**
+
+- **A cap on the look-alike's TTL** was tried on Unbound 1.17.1, without validation, and two stub servers. The referral had a TTL of 1 s, and the look-alike's server gave a denial with an NSEC3 record of 3,600 s.
+  Five seconds after the delegation was gone, Unbound still gave that record, with 3,595 s left. The child chooses the TTL.
+- **Leaving such names to the operators** would refuse a back end's ordinary registrations, which 0.3.0 takes, and `follow` would skip them. It would not close the hole, since nobody can tell a random label from the hash of a name that is yet to come.
+
+Whoever is referred to a name's servers caches what they say of that name. So only hashes that nobody can foresee, or denials without NSEC3, would end it. Resolvers must be able to compute the hashes, and NSEC is a new feature.
+
 ## Providers
 
 A delegation could have 120,000 bytes, and 900 hosts with three addresses of each kind take about 250,000. One that was imported with over 52 addresses could not gain another.

@@ -1,5 +1,7 @@
 # Every order is bound to a count
 
+This is the rule of level 9. [Bug H18](bug-h18-older-orders.md) has since added subjects, and bound `freeze` and `thaw`.
+
 ## The problem
 
 An approved order can be submitted for up to a week, by anyone who has its file. Release 0.2.0 bound most orders to the *value* that they replace, and a value can come back.

@@ -44,3 +44,13 @@ The margin is a matter of dates by its nature. A dump that lags by more than it 
 **Tests.** `sync/tests/races.rs` draws updates, orders and block dates before and after the stamp, the fetch, the proof and each write, and keeps its own list of touched names. It also demands that every planned write of an untouched name succeeds.
 Its first form set dates back by minutes, which only made its updates expire. It fails if the count is ignored, and if hosts lack their prerequisite.
 `later.rs` has the margin, old exports with appended stamps, and the large change. The lab runs the manual's script with and without the margin.
+
+## A dump that lags has no further fix (K3)
+
+The idea was to let the dump carry the cluster's count, so that no date is needed. The stamp is that count, and `sync` already trusts it alone with `--lag 0s`. What is missing is the database's word that the dump has all updates up to it.
+
+Let a name get new servers, and let the stamp be taken an hour later. The dump has the old servers. Either it lags by over an hour, or the database has gone back to them and that update was lost on its way.
+The files, the stamp and the chain are the same in both cases. `sync` must leave the name alone in the first, and exists to change it in the second. A longer margin only moves the hour.
+So only the registry's own software can decide it, by storing a stamp once all earlier updates are committed, and dumping that. `sync` takes such a line as it is.
+
+The case of a rollback [is fixed](bug-k10-stamp-of-a-lost-history.md).
