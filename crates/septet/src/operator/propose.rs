@@ -110,6 +110,10 @@ fn action(cluster: &Cluster, sites: &septet_client::Cluster, mut wish: Wish) -> 
             let keys = keys.with_context(|| format!("no site has shown its keys: {ADVICE}"))?;
             parent::check(parent_ds.as_deref(), &cluster.origin, (tag, ds_ttl), &keys)?;
         }
+        Wish::Thaw if older_sites::refuse(sites, Level::V10).is_err() => note(
+            "the sites run a release before 0.4.0. If nothing is frozen now, they let this thaw end \
+             the next freeze",
+        ),
         Wish::RollKey { .. } => {
             let reports = Vec::from_iter(septet_client::status(sites).into_iter().flatten());
             rollover::memory_notes(&reports).iter().for_each(note);
@@ -131,7 +135,8 @@ fn freeze(sites: &septet_client::Cluster) -> Action {
     if action == Action::Freeze {
         note(
             "the sites have not told how many thaws there have been, so any thaw in the week before \
-             this freeze expires makes it void. With --valid-for 7d only a later thaw does",
+             this freeze expires makes it void. With --valid-for 7d only a later thaw does. Sites \
+             before release 0.4.0 check neither",
         );
     }
     action

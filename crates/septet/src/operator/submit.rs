@@ -90,7 +90,9 @@ pub(super) fn run(
         _ => sum_up(&order, &outcomes),
     };
     if status == SAVED && *order.first().proposal.action.plain() == Action::Thaw {
-        say("a freeze that was kept ready is now void: prepare another");
+        say(
+            "if you keep a freeze ready, destroy it and prepare another: it lasts only until a thaw",
+        );
     }
     say(words);
     Ok(status.into())
