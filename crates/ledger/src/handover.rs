@@ -60,8 +60,23 @@ pub enum SegmentReply {
     Failed(i32),
 }
 
-/// The number and the [id](crate::chain::Volume::id) of a volume.
+/// The number and the [id](crate::chain::Volume::name) of a volume.
 pub type VolumeName = (u64, [u8; 8]);
+
+/// In `data`. It has the closed volumes of the chain of changes.
+pub const ARCHIVE: &str = "archive";
+
+/// The name of a volume's file there.
+pub fn file_of_volume((number, id): VolumeName) -> String {
+    format!("{number:08}-{:016x}", u64::from_be_bytes(id))
+}
+
+/// The other way round.
+pub fn volume_of_file(file: &str) -> Option<VolumeName> {
+    let (number, id) = file.split_once('-')?;
+    let name = (number.parse().ok()?, u64::from_str_radix(id, 16).ok()?.to_be_bytes());
+    (file_of_volume(name) == file).then_some(name)
+}
 
 /// From a replica, on a socket that serves only for the archive of changes. Each gets the system's code for
 /// its error in four bytes, or zero.
@@ -71,6 +86,8 @@ pub enum ArchiveRequest {
     Add(VolumeName, u64),
     /// Pass this one, open for reading.
     Open(VolumeName),
+    /// As `Add`, for a volume that was closed at this Unix time. Only older ones make room for it.
+    Fill(VolumeName, u64, u32),
 }
 
 /// Shows a warden which history a replica has stored, and up to which height.

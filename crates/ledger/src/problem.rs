@@ -71,6 +71,8 @@ pub enum ProblemKind {
     WitnessUnfit,
     /// Each flush of the site's disk, or of its witness, takes a tenth of a second or more.
     SlowDisk,
+    /// The site cannot add to its archive of changes, or that lacks some of the last day's.
+    ArchiveIncomplete,
     /// A code that this release does not know.
     #[serde(other)]
     Other,
@@ -100,6 +102,7 @@ impl ProblemKind {
         Self::RaiseBarred,
         Self::WitnessUnfit,
         Self::SlowDisk,
+        Self::ArchiveIncomplete,
         Self::Other,
     ];
 }

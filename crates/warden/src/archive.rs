@@ -3,14 +3,14 @@
 //! Rule: no replica can change or remove a volume. It sends the bytes of a new one to its warden, which
 //! copies them unread. Whoever reads a volume verifies it under a seal.
 //!
-//! Rule: the archive gives way. It leaves as much of the disk free as it takes, and room for a recovery besides.
+//! Rule: the archive gives way. It leaves as much of the disk free as it takes, and no less than a recovery needs.
 
 use crate::{Folder, driver::reserve, files};
 use nix::{errno::Errno, sys::statvfs::statvfs};
 use rustix::fs::{Mode, OFlags};
 use septet_ledger::{
     chain::MAX_VOLUMES,
-    handover::{ArchiveRequest, VolumeName},
+    handover::{ArchiveRequest, VolumeName, file_of_volume},
 };
 use septet_server::shared_file;
 use std::{
@@ -21,13 +21,15 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 const MAX_ARCHIVE_BYTES: u64 = 96 << 30;
 /// A volume has about 4 MiB, unless it ends with the deletion of a very large delegation.
 const MAX_VOLUME_BYTES: u64 = 32 << 20;
-/// A disk that something else has filled for a while must not cost the whole archive.
-const MAX_REMOVED_AT_ONCE: usize = 3;
+/// A disk that something else has filled for a while must not cost the whole archive. So old volumes go
+/// only until they have freed so many times the room of the new one.
+const MAX_FREED_RATIO: u64 = 3;
 const BLOCK_BYTES: u64 = 4096;
 const DRAFT: &str = "draft";
 
@@ -56,16 +58,23 @@ impl Drop for Archivist {
 fn serve(channel: &UnixStream, folder: &Folder) -> io::Result<()> {
     let (mut input, dir) = (BufReader::new(channel), folder.archive_dir());
     loop {
-        let outcome = match borsh::BorshDeserialize::deserialize_reader(&mut input)? {
-            ArchiveRequest::Open(name) => open(&path(&dir, name)).map(Some),
-            ArchiveRequest::Add(name, bytes @ ..=MAX_VOLUME_BYTES) => {
-                let mut contents = vec![0; bytes as usize];
-                input.read_exact(&mut contents)?;
-                room_bytes(folder).and_then(|room| add(&dir, name, &contents, room)).map(|()| None)
-            }
-            ArchiveRequest::Add(_, bytes) => {
+        let request = borsh::BorshDeserialize::deserialize_reader(&mut input)?;
+        let mut take = |name, bytes, closed_at| {
+            if bytes > MAX_VOLUME_BYTES {
                 io::copy(&mut input.by_ref().take(bytes), &mut io::sink())?;
-                Err(Errno::EFBIG.into())
+                return Ok(Err(Errno::EFBIG.into()));
+            }
+            let mut contents = vec![0; bytes as usize];
+            input.read_exact(&mut contents)?;
+            let added = add(&dir, (name, closed_at), &contents, || Room::of(folder));
+            io::Result::Ok(added.map(|()| None))
+        };
+        let outcome = match request {
+            ArchiveRequest::Open(name) => open(&path(&dir, name)).map(Some),
+            ArchiveRequest::Add(name, bytes) => take(name, bytes, None)?,
+            ArchiveRequest::Fill(name, bytes, time_s) => {
+                let closed_at = UNIX_EPOCH + Duration::from_secs(time_s.into());
+                take(name, bytes, Some(closed_at.min(SystemTime::now())))?
             }
         };
         let code = outcome.as_ref().err().map(|it| it.raw_os_error().unwrap_or(Errno::EIO as i32));
@@ -74,8 +83,8 @@ fn serve(channel: &UnixStream, folder: &Folder) -> io::Result<()> {
     }
 }
 
-fn path(dir: &Path, (number, id): VolumeName) -> PathBuf {
-    dir.join(format!("{number:08}-{:016x}", u64::from_be_bytes(id)))
+fn path(dir: &Path, name: VolumeName) -> PathBuf {
+    dir.join(file_of_volume(name))
 }
 
 fn open(path: &Path) -> io::Result<File> {
@@ -83,11 +92,28 @@ fn open(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
-/// What is free on the disk, less what a recovery needs.
-fn room_bytes(folder: &Folder) -> io::Result<u64> {
-    let disk = statvfs(&folder.data_dir())?;
-    let needed = folder.incarnation().map_or(0, |active| reserve::data_bytes(folder, active));
-    Ok((disk.blocks_available() * disk.fragment_size()).saturating_sub(needed))
+struct Room {
+    /// What is free on the disk, or will be once a new image has replaced the last.
+    free_bytes: u64,
+    /// What a recovery needs. The reserve has taken as much, and can be renewed only if this is free too.
+    needed_bytes: u64,
+}
+
+impl Room {
+    fn of(folder: &Folder) -> io::Result<Self> {
+        let (disk, active) = (statvfs(&folder.data_dir())?, folder.incarnation().ok());
+        let passing = active.map_or(0, |it| reserve::second_image_bytes(folder, it));
+        Ok(Self {
+            free_bytes: (disk.blocks_available() * disk.fragment_size()).saturating_add(passing),
+            needed_bytes: active.map_or(0, |it| reserve::data_bytes(folder, it)),
+        })
+    }
+
+    /// The size up to which an archive may grow that has `taken` so much.
+    fn most_bytes(&self, taken: u64) -> u64 {
+        let all = taken.saturating_add(self.free_bytes);
+        MAX_ARCHIVE_BYTES.min(all / 2).min(all.saturating_sub(self.needed_bytes))
+    }
 }
 
 /// What a file of this length takes. A hostile replica could otherwise fill a small disk with tiny ones.
@@ -96,8 +122,13 @@ fn on_disk(bytes: u64) -> u64 {
 }
 
 /// A file has its name only when it is whole and flushed. The oldest go first, by this machine's clock,
-/// since a replica chooses the names.
-fn add(dir: &Path, name: VolumeName, contents: &[u8], room_bytes: u64) -> io::Result<()> {
+/// since a replica chooses the names. One that was `closed_at` an earlier time takes its place among them.
+fn add(
+    dir: &Path,
+    (name, closed_at): (VolumeName, Option<SystemTime>),
+    contents: &[u8],
+    room: impl FnOnce() -> io::Result<Room>,
+) -> io::Result<()> {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let (_turn, path, draft) = (ONE_AT_A_TIME.lock(), path(dir, name), dir.join(DRAFT));
     if path.try_exists()? {
@@ -115,20 +146,26 @@ fn add(dir: &Path, name: VolumeName, contents: &[u8], room_bytes: u64) -> io::Re
     let mut volumes = Vec::from_iter(fs::read_dir(dir)?.flatten().filter_map(about));
     volumes.sort_unstable();
     let (taken, new) = (volumes.iter().map(|it| it.2).sum::<u64>(), on_disk(contents.len() as u64));
-    let most = MAX_ARCHIVE_BYTES.min((taken + room_bytes) / 2);
-    let (mut freed, mut count) = (0, volumes.len() as u64);
-    for (_, oldest, bytes) in volumes.iter().take(MAX_REMOVED_AT_ONCE) {
-        if taken - freed + new > most || count >= MAX_VOLUMES {
-            fs::remove_file(oldest)?;
-            (freed, count) = (freed + bytes, count - 1);
+    let (most, mut freed, mut going) = (room()?.most_bytes(taken), 0, Vec::new());
+    let fits =
+        |freed, gone| taken - freed + new <= most && volumes.len() - gone < MAX_VOLUMES as usize;
+    for (_, oldest, bytes) in volumes.iter().filter(|it| closed_at.is_none_or(|at| it.0 < at)) {
+        if fits(freed, going.len()) || freed >= MAX_FREED_RATIO * new {
+            break;
         }
+        going.push(oldest);
+        freed += bytes;
     }
-    if taken - freed + new > most && freed < new {
+    // An archive that is too large shrinks with each new volume.
+    if !fits(freed, going.len()) && (freed < new || closed_at.is_some()) {
         return Err(Errno::ENOSPC.into());
     }
+    going.into_iter().try_for_each(fs::remove_file)?;
     let write = || {
         let mut file = File::options().write(true).create_new(true).mode(0o400).open(&draft)?;
-        file.write_all(contents).and_then(|()| file.sync_data())?;
+        file.write_all(contents)?;
+        closed_at.into_iter().try_for_each(|at| file.set_modified(at))?;
+        file.sync_all()?;
         fs::rename(&draft, &path).and_then(|()| File::open(dir)?.sync_all())
     };
     write().inspect_err(|_| drop(fs::remove_file(&draft)))
@@ -142,13 +179,66 @@ mod tests {
         Vec::from_iter((0..20).filter(|number| path(dir, (*number, [0; 8])).exists()))
     }
 
+    fn new(number: u64) -> (VolumeName, Option<SystemTime>) {
+        ((number, [0; 8]), None)
+    }
+
+    fn free(free_bytes: u64) -> impl FnOnce() -> io::Result<Room> {
+        move || Ok(Room { free_bytes, needed_bytes: 0 })
+    }
+
+    /// Bug H22.
+    #[test]
+    fn the_room_for_a_recovery_lies_within_the_half_that_stays_free() {
+        let most = |free_bytes| Room { free_bytes, needed_bytes: 100 }.most_bytes(10);
+        assert_eq!([50, 140, 190, 990].map(most), [0, 50, 100, 500]);
+    }
+
+    #[test]
+    fn a_fetched_volume_pushes_out_only_older_ones_and_goes_before_newer_ones() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = &data.path().join("archive");
+        let room = || free((6 - numbers(dir).len() as u64) * BLOCK_BYTES);
+        let fill = |number| {
+            let closed_at = Some(UNIX_EPOCH + Duration::from_secs(number));
+            add(dir, (new(number).0, closed_at), &[1], room()).is_ok()
+        };
+        add(dir, new(9), &[1], room()).unwrap();
+        assert_eq!([5, 3, 2, 7].map(fill), [true, true, false, true]);
+        assert_eq!(numbers(dir), [5, 7, 9]);
+        add(dir, new(10), &[1], room()).unwrap();
+        assert_eq!(numbers(dir), [7, 9, 10]);
+    }
+
+    /// See `journal/bug-k7-flood-shortens-the-history.md`.
+    #[test]
+    #[should_panic(expected = "a flood has pushed out the changes of an hour ago")]
+    fn known_bug_k7_a_flood_leaves_the_changes_before_it() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = &data.path().join("archive");
+        let room = || free((20 - numbers(dir).len() as u64) * BLOCK_BYTES);
+        let an_hour_ago = Some(SystemTime::now() - Duration::from_secs(3600));
+        add(dir, (new(0).0, an_hour_ago), &[1], room()).unwrap();
+        (1..20).for_each(|number| drop(add(dir, new(number), &[1], room())));
+        assert!(numbers(dir).contains(&0), "a flood has pushed out the changes of an hour ago");
+    }
+
+    #[test]
+    fn many_well_packed_volumes_make_room_for_a_large_one() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = &data.path().join("archive");
+        (0..10).for_each(|number| add(dir, new(number), &[1], free(1 << 20)).unwrap());
+        add(dir, new(10), &[1; 8 * 4096], free(10 * BLOCK_BYTES)).unwrap();
+        assert_eq!(numbers(dir), [8, 9, 10]);
+    }
+
     #[test]
     fn a_volume_is_never_replaced_and_the_oldest_give_way_a_few_at_a_time() {
         let data = tempfile::tempdir().unwrap();
         let dir = &data.path().join("archive");
         let on_disk_of = |disk: u64, number, byte| {
             let room = disk.saturating_sub(numbers(dir).len() as u64) * BLOCK_BYTES;
-            add(dir, (number, [0; 8]), &[byte; 100], room)
+            add(dir, new(number), &[byte; 100], free(room))
         };
         (0..12).for_each(|number| on_disk_of(20, number, 1).unwrap());
         assert_eq!(numbers(dir), Vec::from_iter(2..12), "it takes half of the disk");
@@ -158,7 +248,7 @@ mod tests {
         on_disk_of(10, 12, 1).unwrap();
         assert_eq!(numbers(dir), Vec::from_iter(5..13));
         let empty = &data.path().join("other");
-        let refused = add(empty, (0, [0; 8]), &[1; 100], 6000).unwrap_err();
+        let refused = add(empty, new(0), &[1; 100], free(6000)).unwrap_err();
         assert_eq!((refused.kind(), numbers(empty)), (io::ErrorKind::StorageFull, vec![]));
     }
 
@@ -168,7 +258,7 @@ mod tests {
         let dir = &data.path().join("archive");
         for number in 0..20 {
             let room = (20 - numbers(dir).len() as u64) * 4096;
-            add(dir, (number, [0; 8]), &[1][..number as usize % 2], room).unwrap();
+            add(dir, new(number), &[1][..number as usize % 2], free(room)).unwrap();
         }
         assert_eq!(numbers(dir).len(), 10);
     }

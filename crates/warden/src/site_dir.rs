@@ -151,8 +151,9 @@ impl Folder {
         self.data_dir().join(incarnation.to_string())
     }
 
-    pub(crate) fn archive_dir(&self) -> PathBuf {
-        self.data_dir().join("archive")
+    /// The closed volumes of the chain of changes.
+    pub fn archive_dir(&self) -> PathBuf {
+        self.data_dir().join(septet_ledger::handover::ARCHIVE)
     }
 
     pub(crate) fn segments_dir(&self) -> PathBuf {

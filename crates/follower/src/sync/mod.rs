@@ -16,12 +16,14 @@ mod history;
 mod places;
 pub mod seal_watch;
 pub mod server;
+mod shelf;
 pub mod snapshot;
 mod spool;
 #[cfg(test)]
 mod tests;
 mod transfers;
 mod upcalls;
+pub mod volumes;
 mod window;
 mod work;
 
@@ -30,6 +32,7 @@ pub use client::Source;
 pub use errands::repeat;
 pub use history::History;
 pub use places::{Place, Places};
+pub use shelf::Shelf;
 pub use spool::Spool;
 pub use transfers::Transfers;
 pub use upcalls::{Bystander, Control, Role};

@@ -49,6 +49,8 @@ pub struct Transfers {
     pub sealed_by_peers: Watched<u64>,
     /// What they may use.
     pub allowance: Allowance,
+    /// The site's archive of changes, if this process may read it.
+    pub shelf: OnceLock<super::Shelf>,
 }
 
 /// The address from which a source says that it sees this replica's calls come.
@@ -88,6 +90,7 @@ impl Transfers {
             is_late: Watched::default(),
             sealed_by_peers: Watched::default(),
             allowance,
+            shelf: OnceLock::new(),
         }
     }
 

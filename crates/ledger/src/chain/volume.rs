@@ -112,7 +112,7 @@ impl Volume {
         })
     }
 
-    /// Where `part` lies in its file.
+    /// Where `part` lies in its file, unless that is packed.
     pub fn place_of(&self, part: Part) -> Range<u64> {
         let middle = self.names * DIGEST_ROW_BYTES;
         let lengths = size_of::<u32>() as u64 * (self.links.end - self.links.start);
@@ -122,9 +122,9 @@ impl Volume {
         }
     }
 
-    /// Tells it from a volume with its number in another history.
-    pub fn id(&self) -> [u8; 8] {
-        *self.hashes[1].first_chunk().expect("32 bytes")
+    /// Its number, and an id that tells it from a volume with that number in another history.
+    pub fn name(&self) -> (u64, [u8; 8]) {
+        (self.number, *self.hashes[1].first_chunk().expect("32 bytes"))
     }
 
     /// Whether `bytes`, from anywhere, are its `part`.

@@ -4,7 +4,7 @@ use super::marks::{Nonce, Recollection, SignedMark, SignedVoteStatus};
 use crate::{Identity, Table};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use septet_ledger::{Notice, PausesProof, Site, Summary, Version};
+use septet_ledger::{Notice, PausesProof, Site, Summary, Version, handover::VolumeName};
 use septet_zone::{
     Salt,
     trie::{Outline, Prefix},
@@ -47,9 +47,18 @@ pub enum Request {
     ///
     /// Rule: that cluster may run another release, so this request and its reply never change.
     Seals(Box<septet_zone::Seal>),
+    /// Say which volumes with such numbers your archive has. The asker may be of a successor.
+    Volumes { first: u64, last: u64 },
+    /// Send such an asker a piece of this volume's file.
+    Volume { name: VolumeName, offset: u64 },
 }
 
 impl Request {
+    /// Whether it concerns the archive of changes.
+    pub fn is_for_archive(&self) -> bool {
+        matches!(self, Self::Volumes { .. } | Self::Volume { .. })
+    }
+
     /// The height of the version of which it asks for a part.
     pub fn part_of(&self) -> Option<u64> {
         match self {
@@ -94,6 +103,9 @@ pub enum Reply {
     Seals(Box<crate::outage::Seals>),
     /// The standing of a site whose incarnation in force cannot run, signed by the holder of this ticket.
     StandingByTicket(SignedVoteStatus, Box<Notice>),
+    Volumes(Vec<VolumeName>),
+    /// A piece of its file. Only the last is short.
+    Volume(Bytes),
 }
 
 impl Reply {

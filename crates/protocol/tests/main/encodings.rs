@@ -38,6 +38,8 @@ fn transfer_messages_are_pinned() {
     pin(Request::Standing([5; 16]), "11 5*16");
     pin(Request::Claim { site: 3, incarnation: 2 }, "12 3 2:8");
     pin(Request::Address { told_by: 3 }, "13 3");
+    pin(Request::Volumes { first: 2, last: 7 }, "15 2:8 7:8");
+    pin(Request::Volume { name: (2, [4; 8]), offset: 7 }, "16 2:8 4*8 7:8");
 
     pin(Reply::Lacking, "0");
     pin(Reply::Steps(vec![DATA], true), "2 1:4 2:4 9 9 1");
@@ -48,6 +50,8 @@ fn transfer_messages_are_pinned() {
     pin(Reply::Patch(None, vec![7], DATA), "11 0 1:4 7:4 2:4 9 9");
     pin(Reply::Stranger([192, 0, 2, 1].into()), "14 0 192 0 2 1");
     pin(Reply::Address([192, 0, 2, 1].into()), "15 0 192 0 2 1");
+    pin(Reply::Volumes(vec![(2, [4; 8])]), "18 1:4 2:8 4*8");
+    pin(Reply::Volume(DATA), "19 2:4 9 9");
     pin([Answer::Vouches, Answer::Abstains, Answer::HandedOver(DATA)], "0 1 3 2:4 9 9");
     pin(Mark { epoch: 1, view: 2, height: 3 }, "1:8 2:8 3:8");
     pin([VoteStatus::HasLostVotes, VoteStatus::HasGivenUp((2, 3))], "0 1 2:8 3:8");

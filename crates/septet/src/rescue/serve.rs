@@ -21,8 +21,8 @@ use super::{
 };
 use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
-use septet_follower::{Node, Standby, standby::NOTICE};
-use septet_ledger::{SiteCard, Status, Tenure, Version};
+use septet_follower::{Node, Standby, standby::NOTICE, sync::Shelf};
+use septet_ledger::{SiteCard, Status, Tenure, Version, handover::file_of_volume};
 use septet_protocol::outage::{Holding, Policy, Seals};
 use septet_replica::{
     process::{LastZone, PeerPorts, presence, serve_status, start_standby, superseded},
@@ -71,11 +71,12 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let stored_seals = survivor.stored_seals();
     let keeper = superseded::Keeper::open(&survivor.path(""));
     let presence = presence::Keeper::open(&survivor.path(""));
+    let public = [survivor.path(""), folder.archive_dir()];
     // Loading may outlast systemd's patience, and a confined process cannot reach its socket.
     septet_warden::systemd::ready(&format!("site {} has withdrawn, and only serves", config.id));
     // Rule: this process faces strangers, beside a share that no refresh will ever make worthless.
     // No thread has been started yet, so this binds them all.
-    for gap in septet_warden::confine_to_reading(survivor.path(""), &listeners)? {
+    for gap in septet_warden::confine_to_reading(&public, &listeners)? {
         warn!("{}", gap.warning());
     }
     let mut seen = Files::of(&survivor);
@@ -123,6 +124,11 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let standby = Arc::new(Standby::withdrawn(node, policy, &testified));
     standby.follower.use_cards(card.as_slice());
     standby.follower.transfers.tell_of_moves(&moved);
+    // The sites of a successor fetch the older changes from it.
+    let [_, archive] = public;
+    let dir = archive.clone();
+    let open = Box::new(move |name| fs::File::open(archive.join(file_of_volume(name))).ok());
+    standby.follower.transfers.shelf.get_or_init(|| Shelf { dir, open });
     standby.follower.transfers.ask_predecessors(predecessors);
     stored_seals.iter().for_each(|it| standby.follower.transfers.recall_seals(it.seals()));
     let has_stored_seals = keeper.start(&standby.follower.transfers)?;

@@ -117,7 +117,7 @@ fn a_withdrawn_sites_server_cannot_read_its_share() {
     site.write("site/rescue/version", "public");
     let confined = || {
         let is_free =
-            confine_to_reading(site.path("site/rescue"), &[]).unwrap().contains(&Gap::Files);
+            confine_to_reading(&[site.path("site/rescue")], &[]).unwrap().contains(&Gap::Files);
         assert_eq!(site.read("site/rescue/version"), "public");
         for secret in ["site/secrets/1/one-time-key-0", "site/warden/site.key"] {
             assert!(site.path(secret).exists());

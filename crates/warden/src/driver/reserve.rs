@@ -438,10 +438,18 @@ fn copy_bytes(folder: &Folder, active: u64) -> [u64; 2] {
 
 /// The size of an incarnation's largest image.
 pub(crate) fn image_bytes(folder: &Folder, number: u64) -> u64 {
+    image_sizes(folder, number).max().unwrap_or(0)
+}
+
+/// What it takes besides, while it writes a new one.
+pub(crate) fn second_image_bytes(folder: &Folder, number: u64) -> u64 {
+    let sizes = Vec::from_iter(image_sizes(folder, number));
+    sizes.iter().min().copied().filter(|_| sizes.len() > 1).unwrap_or(0)
+}
+
+fn image_sizes(folder: &Folder, number: u64) -> impl Iterator<Item = u64> {
     let images = fs::read_dir(folder.data_of(number).join("images")).into_iter().flatten();
-    let sizes =
-        images.take(MAX_IMAGES).filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
-    sizes.max().unwrap_or(0)
+    images.take(MAX_IMAGES).filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
 }
 
 fn create(dir: &Path) -> Result<File> {

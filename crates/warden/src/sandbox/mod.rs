@@ -128,9 +128,9 @@ pub fn confine_with_calls(
     enter(&grants, &[], listeners, calls)
 }
 
-/// As [`confine`], for a process that only reads what lies under `public`.
-pub fn confine_to_reading(public: PathBuf, listeners: &[RawFd]) -> Result<Vec<Gap>> {
-    enter(&[(&[public], AccessFs::ReadFile.into())], &[], listeners, None)
+/// As [`confine`], for a process that only reads what lies in these `public` folders.
+pub fn confine_to_reading(public: &[PathBuf], listeners: &[RawFd]) -> Result<Vec<Gap>> {
+    enter(&[(public, READ)], &[], listeners, None)
 }
 
 /// As [`confine`], for a process that needs no file, and only `calls` these TCP ports.

@@ -10,6 +10,7 @@ use super::{
     gateways::{self, Gateways},
     history::HOLD_MS,
     places::Places,
+    shelf::PIECE_BYTES,
     work::Place,
 };
 use crate::{
@@ -198,6 +199,9 @@ impl Server {
     ) -> anyhow::Result<()> {
         let request = super::receive::<Envelope>(&mut stream, MAX_REQUEST_BYTES);
         let request = self.open(within(ctx, STRANGERS_TIME, request).await?)?;
+        if request.is_for_archive() && self.is_heir(from) {
+            return self.attend_heir(ctx, from, request, sink, stream).await;
+        }
         let reply = match request {
             Request::Claim { site, incarnation } => {
                 self.gateways.check_claim(ctx, &self.transfers, from, (site, incarnation)).await;
@@ -219,9 +223,50 @@ impl Server {
         within(ctx, STRANGERS_TIME, farewell).await
     }
 
+    /// Whether this survivor has dealt to a site at that address, or its estate has one there.
+    fn is_heir(&self, address: IpAddr) -> bool {
+        self.transfers.further_sites.lock().iter().any(|card| card.host == address)
+    }
+
+    /// It has the estate, and may have the changes that led to that.
+    async fn attend_heir(
+        &self,
+        ctx: &impl Runtime,
+        from: IpAddr,
+        mut request: Request,
+        mut sink: impl Sink,
+        mut stream: impl Stream,
+    ) -> anyhow::Result<()> {
+        let allowance = self.share(from, 1, ctx.current()).bytes;
+        while request.is_for_archive() {
+            let exchange = async {
+                allowance.spend(ctx, PIECE_BYTES).await;
+                let reply = self.read_archive(ctx, request).await.unwrap_or(Reply::Lacking);
+                super::send(&mut sink, &reply).await?;
+                Ok(self.open(super::receive(&mut stream, MAX_REQUEST_BYTES).await?)?)
+            };
+            request = within(ctx, 2 * IDLE, exchange).await?;
+        }
+        Ok(())
+    }
+
+    /// On a thread of its own, since the disk may be slow.
+    async fn read_archive(&self, ctx: &impl Runtime, request: Request) -> Option<Reply> {
+        self.transfers.shelf.get()?;
+        let transfers = self.transfers.clone();
+        let reading = ctx.child("archive").dedicated().spawn(move |_| async move {
+            transfers.allowance.give_way();
+            transfers.shelf.get()?.answer(&request)
+        });
+        let reply = reading.abort_on_drop().join().await.ok()??;
+        self.transfers.allowance.spend(ctx, borsh::object_length(&reply).ok()?).await;
+        Some(reply)
+    }
+
     fn open(&self, (greeting, request): Envelope) -> Result<Request, Unwelcome> {
         match self.transfers.node.cluster.welcome(&greeting) {
             Err(Unwelcome::OtherCluster) if matches!(request, Request::Seals(_)) => Ok(request),
+            Err(Unwelcome::OtherCluster) if request.is_for_archive() => Ok(request),
             welcome => welcome.map(|()| request),
         }
     }
@@ -239,7 +284,8 @@ impl Server {
     fn share(&self, from: IpAddr, sites: usize, now: SystemTime) -> Share {
         let mut shares = self.shares.lock();
         if !shares.contains_key(&from) {
-            let counts = |address| self.sites_at(address) > 0 || self.gateways.has(address, now);
+            let counts =
+                |it| self.sites_at(it) > 0 || self.gateways.has(it, now) || self.is_heir(it);
             shares.retain(|address, it| Arc::strong_count(&it.places) > 1 || counts(*address));
         }
         shares.entry(from).or_insert_with(|| Share::of(sites)).clone()
@@ -330,6 +376,9 @@ impl Server {
                 identity = self.call_back(ctx, incarnation) => identity.map(Reply::Identity),
                 _ = ctx.sleep(super::snapshot::part_limit(&self.transfers)) => None,
             },
+            Request::Volumes { .. } | Request::Volume { .. } => {
+                self.read_archive(ctx, request).await
+            }
             Request::Part { height, table, prefix } => {
                 self.part(ctx, pinned, height, (table, prefix), None).await
             }
@@ -418,6 +467,10 @@ impl<Out: Sink, In: Stream> Conversation<Out, In> {
         let moves_on = matches!(request, Request::Newest | Request::Steps { .. });
         self.offered.take_if(|(_, until)| moves_on || *until <= ctx.current());
         self.pinned.take_if(|pin| moves_on || pin.1.must_give_up());
+        // It is paid for first, since it takes a thread and may list the whole archive.
+        if request.is_for_archive() {
+            self.allowance.spend(ctx, PIECE_BYTES).await;
+        }
         let reply = self.server.reply(ctx, request, self.pinned.as_ref().map(|it| &*it.0)).await;
         if let Some(Reply::Newest(summary, _)) = &reply {
             let version = self.server.history.version(summary.seal.claim.height);

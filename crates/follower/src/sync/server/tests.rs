@@ -86,6 +86,46 @@ fn known_bug_h23_a_site_of_another_release_may_ask_for_seals() {
     });
 }
 
+/// Bug H22.
+#[test]
+fn only_an_heir_gets_a_survivors_volumes_and_a_false_one_hides_no_other() {
+    use crate::sync::{Shelf, volumes::Fetcher};
+    use septet_ledger::handover::file_of_volume;
+    let (data, names) = (tempfile::tempdir().unwrap(), [1, 2, 3].map(|it| (it, [7; 8])));
+    let (dir, true_file) = (data.path().to_owned(), vec![5; 2 * PIECE_BYTES + 9]);
+    for (name, file) in [(names[0], &true_file), (names[1], &vec![6; 3 * PIECE_BYTES])] {
+        std::fs::write(dir.join(file_of_volume(name)), file).unwrap();
+    }
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, _) = serve(&ctx).await;
+        let (survivor, files) = (&server.transfers, dir.clone());
+        let open = Box::new(move |name| std::fs::File::open(files.join(file_of_volume(name))).ok());
+        survivor.shelf.get_or_init(|| Shelf { dir, open });
+        // The caller is no site of the survivor's own cluster.
+        let heir = survivor.chain.head.get().affairs.roster.sites[0].clone();
+        survivor.chain.head.update(|head| {
+            let sites = &mut Arc::make_mut(&mut head.affairs.roster).sites;
+            sites.iter_mut().for_each(|it| it.host = [192, 0, 2, 1].into());
+        });
+        let foreign = Log::new(2, 0).cluster.greeting();
+        assert!(server.open((foreign, Request::Volumes { first: 0, last: 0 })).is_ok());
+
+        let (asker, card) = (crate::Follower::for_test(0).transfers, survivor.node.card().clone());
+        let mut fetcher = Fetcher::new(ctx.child("heir"), asker, &[card]);
+        let mut round = async || {
+            fetcher.ask_for_offers(&names.into()).await;
+            let (mut fetched, verify) = (Vec::new(), |it: &[u8]| (it == true_file).then_some(()));
+            for name in names.into_iter().rev() {
+                fetched.push(fetcher.fetch(name, true_file.len() as u64, verify).await.is_some());
+            }
+            fetched
+        };
+        assert_eq!([round().await, round().await], [[false; 3]; 2], "a stranger gets a volume");
+        survivor.also_ask(vec![heir]);
+        assert_eq!([round().await, round().await], [[false; 3], [false, false, true]]);
+    });
+}
+
 #[test]
 fn connections_that_were_left_behind_give_way() {
     deterministic::Runner::default().start(|ctx| async move {

@@ -26,10 +26,10 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     let kept = first_volume(3);
     cluster.recover(3);
     assert_eq!(first_volume(3), kept);
-    [1, 2].into_iter().for_each(|site| fs::remove_file(first_volume(site)).unwrap());
     let (false_one, mut bytes) = (first_volume(4), fs::read(&kept).unwrap());
     bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
     fs::remove_file(&false_one).and_then(|()| fs::write(&false_one, bytes)).unwrap();
+    [1, 2].into_iter().for_each(|site| fs::remove_file(first_volume(site)).unwrap());
 
     let printed = shell.succeed("log ink.quill. --cluster cluster.json --since 1h");
     assert!(printed.contains("ink.quill. changed by r1\n  + ink.quill. 60 NS b.\n"), "{printed}");
@@ -48,15 +48,30 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     assert!(code == Some(3) && printed.contains("change pen.quill."), "{printed}");
     assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
 
-    fs::remove_file(kept).unwrap();
-    // On a quick machine the tail may still have it, and only a change moves that on.
-    let (mut code, mut printed) = Default::default();
-    wait_until("the first volume has left the books", || {
+    // Bug H22. On a quick machine the tail may still have it, and only a change moves that on.
+    let copy_at =
+        |site| cluster.site_dir(site).join("data/archive").join(kept.file_name().unwrap());
+    let true_one = fs::read(&kept).unwrap();
+    wait_until("sites 1 and 2 have fetched the true volume", || {
         cluster.save("r2", "update delete n0.quill.");
-        (code, printed) = shell.run("log ink.quill. --cluster cluster.json");
-        code != Some(0)
+        [1, 2].iter().all(|site| fs::read(copy_at(*site)).is_ok_and(|it| it == true_one))
     });
-    assert!(code == Some(2) && printed.contains("no site gives the changes until"), "{printed}");
+
+    // A copy may be on its way just then.
+    let once_lost = |command: &str, (code, text)| {
+        wait_until(text, || {
+            [1, 2, 3].into_iter().for_each(|site| drop(fs::remove_file(copy_at(site))));
+            let told = shell.run(&format!("{command} --cluster cluster.json"));
+            told.0 == Some(code) && told.1.contains(text)
+        });
+    };
+    once_lost("log ink.quill.", (2, "no site gives the changes until"));
+    once_lost("history ink.quill.", (2, "no site gives some of the changes"));
+    once_lost("status", (1, "archive-incomplete"));
+    fs::write(&kept, true_one).unwrap();
+    wait_until("one copy has mended all archives", || {
+        !shell.run("status --cluster cluster.json").1.contains("archive-incomplete")
+    });
 }
 
 #[test]

@@ -184,6 +184,9 @@ fn advice_on(kind: ProblemKind) -> &'static str {
             "flushes slowly, and three such sites delay every update: find what else uses its disk or \
              its witness's volume, or move it to a faster one"
         }
+        ProblemKind::ArchiveIncomplete => {
+            "does not keep all recent changes for `septet log`: see docs/operators.md#the-archive"
+        }
         ProblemKind::Other => "reports a problem: read its site.log",
     }
 }

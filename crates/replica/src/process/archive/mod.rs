@@ -2,19 +2,27 @@
 //!
 //! Nothing waits for it. A volume is handed over from the version that closes it, and stays in the books for
 //! a while. So a replica that starts, or that takes over, makes up for what the one before it had not yet stored.
+//! What it misses even so, it [fetches](gaps).
+
+mod file;
+mod gaps;
+
+pub use gaps::keep_filling;
 
 use crate::Replica;
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
+use septet_follower::sync::Shelf;
 use septet_ledger::{
     chain::{Chain, NO_ARCHIVE, Part, Volume},
-    handover::ArchiveRequest,
+    handover::{ARCHIVE, ArchiveRequest, VolumeName},
 };
 use septet_server::shared_file;
 use std::{
     fs::File,
-    io::{self, ErrorKind, Write},
-    os::unix::{fs::FileExt, net::UnixStream},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::net::UnixStream,
+    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -26,19 +34,33 @@ const MAX_WAITING_CLOSINGS: usize = 32;
 const GLANCE: Duration = Duration::from_millis(200);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
-/// The channel to the warden, if there is one.
+/// The way to the warden.
 #[derive(Default)]
-pub struct Archive(Option<Mutex<UnixStream>>);
+pub struct Archive {
+    channel: Option<Mutex<UnixStream>>,
+    /// Why the last volume could not be added.
+    failure: Mutex<Option<String>>,
+}
 
 impl Archive {
     pub fn new(channel: Option<UnixStream>) -> Self {
-        Self(channel.map(Mutex::new))
+        Self { channel: channel.map(Mutex::new), failure: Mutex::default() }
     }
 
-    fn ask(&self, request: ArchiveRequest, contents: &[Bytes]) -> io::Result<Option<File>> {
-        let mut warden = self.0.as_ref().ok_or(ErrorKind::Unsupported)?.lock();
+    /// Lets the other sites fetch from it. It lies in `data_dir`.
+    pub fn share(self: &Arc<Self>, replica: &Replica, data_dir: &Path) {
+        let archive = self.clone();
+        let open = Box::new(move |name| archive.open(name));
+        if self.channel.is_some() {
+            let shelf = Shelf { dir: data_dir.join(ARCHIVE), open };
+            replica.follower.transfers.shelf.get_or_init(|| shelf);
+        }
+    }
+
+    fn ask(&self, request: ArchiveRequest, contents: &[u8]) -> io::Result<Option<File>> {
+        let mut warden = self.channel.as_ref().ok_or(ErrorKind::Unsupported)?.lock();
         warden.write_all(&borsh::to_vec(&request)?)?;
-        contents.iter().try_for_each(|part| warden.write_all(part))?;
+        warden.write_all(contents)?;
         let mut code = [0; 4];
         let file = shared_file::receive(&warden, &mut code)?;
         match i32::from_le_bytes(code) {
@@ -47,25 +69,25 @@ impl Archive {
         }
     }
 
-    fn open(&self, volume: &Volume) -> Option<File> {
-        self.ask(ArchiveRequest::Open((volume.number, volume.id())), &[]).ok()?
+    fn open(&self, name: VolumeName) -> Option<File> {
+        self.ask(ArchiveRequest::Open(name), &[]).ok()?
     }
 
-    /// What the archive has in the place of that `part`, which is not verified. Blocks.
+    /// What the archive has for that `part`, which is not verified. Blocks.
     pub fn read(&self, volume: &Volume, part: Part) -> Option<Bytes> {
-        let place = volume.place_of(part);
-        let mut bytes = vec![0; (place.end - place.start) as usize];
-        self.open(volume)?.read_exact_at(&mut bytes, place.start).ok().map(|()| bytes.into())
+        let mut start = Vec::new();
+        self.open(volume.name())?.take(volume.place_of(part).end).read_to_end(&mut start).ok()?;
+        file::read(volume, part, &start)
     }
 
     /// Adds the closed volumes that it lacks and that `chain` has in its tail, the oldest first.
     fn add_from(&self, chain: &Chain) -> io::Result<()> {
         let in_tail = chain.volumes().skip(1).take_while(|volume| chain.has_in_tail(volume));
-        for volume in Vec::from_iter(in_tail).iter().rev().filter(|it| self.open(it).is_none()) {
-            let parts = [Part::Digest, Part::Links].map(|it| chain.part(volume, it, NO_ARCHIVE));
-            let parts = Vec::from_iter(parts.into_iter().flatten());
-            let bytes = parts.iter().map(|part| part.len() as u64).sum();
-            self.ask(ArchiveRequest::Add((volume.number, volume.id()), bytes), &parts)?;
+        let lacking = Vec::from_iter(in_tail.filter(|it| self.open(it.name()).is_none()));
+        for volume in lacking.iter().rev() {
+            let parts = file::PARTS.map(|it| chain.part(volume, it, NO_ARCHIVE));
+            let file = file::write(&parts.map(Option::unwrap_or_default));
+            self.ask(ArchiveRequest::Add(volume.name(), file.len() as u64), &file)?;
         }
         Ok(())
     }
@@ -73,7 +95,7 @@ impl Archive {
     /// Adds each volume once `replica` has stored the version that closes it.
     pub async fn keep_up(self: Arc<Self>, replica: Arc<Replica>, mut closings: Receiver<Chain>) {
         let mut added = 0;
-        while self.0.is_some() {
+        while self.channel.is_some() {
             let closing = tokio::time::timeout(GLANCE, closings.recv()).await.ok().flatten();
             let chain = closing.or_else(|| Some(Chain::of(&replica.stored()?.state().books)));
             let is_due =
@@ -82,11 +104,12 @@ impl Archive {
             let (archive, closed) = (self.clone(), chain.open_volume().number);
             match tokio::task::spawn_blocking(move || archive.add_from(&chain)).await {
                 Ok(Err(error)) => {
-                    tracing::warn!("cannot add to the archive of changes: {error}");
+                    let cause = gaps::cause_of(&error);
+                    *self.failure.lock() = Some(format!("its archive takes no changes: {cause}"));
                     let discard = async { while closings.recv().await.is_some() {} };
                     let _rested = tokio::time::timeout(REST_AFTER_FAILURE, discard).await;
                 }
-                _ => added = closed,
+                _ => (added, *self.failure.lock()) = (closed, None),
             }
         }
     }
