@@ -844,7 +844,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H19](bug-h19-capital-m-is-a-month.md): `--refresh 10M` was ten months.
 - [Bug H20](bug-h20-sound-settings-rejected.md): a warden rejected sound settings.
 - [Bug H21](bug-h21-stale-secondary.md): a guard calls a stale secondary up to date.
-- [Bug H22](bug-h22-lost-history.md): the history of changes is lost, or is told in part.
+- [Bugs H22 and K5](bug-h22-lost-history.md): the history of changes was lost, or was told in part.
+- [Bug K7](bug-k7-flood-shortens-the-history.md): one registrar's flood pushes everybody's changes out of the history.
 - [Bug H23](bug-h23-lost-sites-of-another-release.md): after a rescue, lost sites of another release deny saved names.
 - [Bug H24](bug-h24-stale-signature.md): one hostile site gets a stale signature through a `fresh` guard.
 - [Bug H25](bug-h25-guards-old-serial.md): in an outage, a guard's marked denial shows an old serial.

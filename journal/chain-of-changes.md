@@ -66,7 +66,7 @@ and the archive takes 205 bytes more. Most of the rest is probably images, since
 
 ## What remains
 
-- A site that was away never fills its gaps by itself. If all seven disks are replaced within 30 days and nobody copies the files, those changes are gone.
+- A site that was away never filled its gaps by itself. [Now it does.](bug-h22-lost-history.md)
 - If all sites lose power within a burst of over 12 MiB of links, before any has archived its start, those changes are in no archive. `log` reports the gap.
 - The archive is bounded by size, so a flood of changes shortens it: at 10,000 a second it holds twelve hours.
 - `log NAME` without `--since` fetches every digest, up to 5 GB. A Merkle tree over each digest would make that about 10 MB.
