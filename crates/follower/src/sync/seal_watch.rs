@@ -3,6 +3,9 @@
 //! The question is answered at any transfer port, also at that of another cluster, since a successor
 //! may have taken a site's address. A firewall may keep that port from this site. So where no
 //! transfer port answers, the DNS port is asked for the seal, as any client could.
+//!
+//! Rule: a successor's seal passes between releases, since it must stop a lost site of any. So the layouts
+//! of this question and of its answer never change.
 
 use super::Transfers;
 use crate::runtime::{Runtime, Watched};
@@ -17,7 +20,7 @@ use futures::{
     future::{join, join_all},
     stream::FuturesUnordered,
 };
-use septet_ledger::{PausesProof, Site, SiteCard, Tenure, Version, rescue::Predecessors};
+use septet_ledger::{Greeting, PausesProof, Site, SiteCard, Tenure, Version, rescue::Predecessors};
 use septet_protocol::{
     outage::{Fellow, Fellows, KnownSeals, Proven, Seals, Shown},
     wire::{Reply, Request},
@@ -39,6 +42,8 @@ const OUT_OF_REACH: Duration = Duration::from_millis(1_500);
 const FELLOWS_WORD: Duration = Duration::from_secs(2);
 /// Several times what [`Seals`] take.
 const MAX_REPLY_BYTES: usize = 64 << 10;
+/// That of no cluster. Every release answers the question for seals under it.
+const STRANGERS_GREETING: Greeting = [0; 32];
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Port {
@@ -148,6 +153,12 @@ impl Transfers {
     /// The same for a later roster.
     pub(crate) fn knows_later_roster(&self) -> bool {
         self.chain.sealed.get().is_some_and(|own| self.known(&own).has_later_roster(&own))
+    }
+
+    /// The seal of a cluster that has succeeded this one, if it knows of one.
+    pub(super) fn successor(&self) -> Option<Seal> {
+        let own = self.chain.sealed.get()?;
+        self.known(&own).successor_of(&own).cloned()
     }
 
     /// The answer to a caller whose own seal is `callers`.
@@ -294,25 +305,42 @@ async fn ask(ctx: &impl Runtime, transfers: &Transfers, site: Option<Site>, port
     has_answered
 }
 
-/// On a new connection, since a stranger gets only one reply.
-async fn ask_transfer_port(
+/// A site that hangs up may run another release. It is called again, only to trade successors' seals.
+pub(super) async fn ask_transfer_port(
     ctx: &impl Runtime,
     transfers: &Transfers,
     address: SocketAddr,
     own: Seal,
 ) -> Option<Seals> {
+    let greeting = transfers.node.cluster.greeting();
+    let seals = call(ctx, transfers, address, greeting, own.clone()).await?;
+    if seals.is_none() {
+        let shown = transfers.successor().unwrap_or(own);
+        let Seals { successor, .. } =
+            call(ctx, transfers, address, STRANGERS_GREETING, shown).await??;
+        transfers.hear_seals(Seals { successor, ..Seals::default() });
+    }
+    seals
+}
+
+/// On a new connection, since a stranger gets only one reply. The outer `None` is for no connection.
+async fn call(
+    ctx: &impl Runtime,
+    transfers: &Transfers,
+    address: SocketAddr,
+    greeting: Greeting,
+    shown: Seal,
+) -> Option<Option<Seals>> {
     let (mut sink, mut stream) = ctx.dial(transfers.node.hooks.route(address)).await.ok()?;
-    super::send(&mut sink, &(transfers.node.cluster.greeting(), Request::Seals(own.into())))
-        .await
-        .ok()?;
-    match super::receive(&mut stream, MAX_REPLY_BYTES).await.ok()? {
-        Reply::Seals(seals) => Some(*seals),
+    super::send(&mut sink, &(greeting, Request::Seals(shown.into()))).await.ok()?;
+    Some(match super::receive(&mut stream, MAX_REPLY_BYTES).await {
+        Ok(Reply::Seals(seals)) => Some(*seals),
         // It has no place for the connection.
-        Reply::Newest(summary, own) => {
+        Ok(Reply::Newest(summary, own)) => {
             Some(Seals { own: Some(*own), successor: Some(summary.seal), ..Seals::default() })
         }
         _ => None,
-    }
+    })
 }
 
 /// After a rollover the seal is only in class CH.

@@ -264,9 +264,14 @@ impl Server {
     }
 
     fn open(&self, (greeting, request): Envelope) -> Result<Request, Unwelcome> {
+        let is_for_seals = matches!(request, Request::Seals(_));
         match self.transfers.node.cluster.welcome(&greeting) {
-            Err(Unwelcome::OtherCluster) if matches!(request, Request::Seals(_)) => Ok(request),
-            Err(Unwelcome::OtherCluster) if request.is_for_archive() => Ok(request),
+            Err(Unwelcome::OtherCluster) if is_for_seals || request.is_for_archive() => Ok(request),
+            Err(Unwelcome::OtherRelease(_))
+                if is_for_seals && self.transfers.successor().is_some() =>
+            {
+                Ok(request)
+            }
             welcome => welcome.map(|()| request),
         }
     }

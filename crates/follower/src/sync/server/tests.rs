@@ -1,16 +1,16 @@
 //! A hostile replica calls from the same address as its candidate and its scout.
 
 use super::{
-    super::{Source, places::MIN_STAY},
+    super::{Source, places::MIN_STAY, seal_watch::ask_transfer_port},
     *,
 };
 use commonware_runtime::{
     Clock, Network, Runner, SinkOf, Spawner, StreamOf, Supervisor, deterministic, mocks,
 };
 use futures::FutureExt as _;
-use septet_ledger::{Site, testing::Log};
-use septet_protocol::Table;
-use septet_zone::trie::Prefix;
+use septet_ledger::{Cluster, Site, testing::Log};
+use septet_protocol::{Table, outage::Seals};
+use septet_zone::{Seal, trie::Prefix};
 
 type Context = deterministic::Context;
 
@@ -70,10 +70,16 @@ fn a_caller_that_goes_on_to_follow_steps_keeps_no_version_in_memory() {
     });
 }
 
-/// After a rescue, a lost site learns from this exchange that its cluster has a successor.
+/// The seal of a cluster that was founded again from that of [`serve`].
+fn successors_seal() -> Seal {
+    let mut heir = Log::serving(1, 0).successor();
+    heir.sign_zone();
+    heir.versions.last().unwrap().0.seal().clone()
+}
+
+/// Bug H23. After a rescue, a lost site learns from this exchange that its cluster has a successor.
 #[test]
-#[should_panic(expected = "it learns of no successor")]
-fn known_bug_h23_a_site_of_another_release_may_ask_for_seals() {
+fn a_site_of_another_release_may_ask_for_seals_once_there_is_a_successor() {
     deterministic::Runner::default().start(|ctx| async move {
         let (server, _) = serve(&ctx).await;
         let seal = Box::new(server.transfers.chain.sealed.get().unwrap().seal().clone());
@@ -82,7 +88,32 @@ fn known_bug_h23_a_site_of_another_release_may_ask_for_seals() {
         assert!(is_heard(greeting) && is_heard(Log::new(2, 0).cluster.greeting()));
         // What a site of 0.2.0 sends.
         *greeting.last_chunk_mut().unwrap() = [7, 0, 8, 0];
+        assert!(!is_heard(greeting));
+        server
+            .transfers
+            .hear_seals(Seals { successor: Some(successors_seal()), ..Seals::default() });
         assert!(is_heard(greeting), "it learns of no successor");
+        assert!(server.open((greeting, Request::Newest)).is_err());
+    });
+}
+
+/// Bug H23. The site that is called refuses the caller's release, as all earlier releases do.
+#[test]
+fn a_caller_of_another_release_passes_a_successors_seal_on() {
+    deterministic::Runner::default().start(|ctx| async move {
+        let (server, _) = serve(&ctx).await;
+        let mut cluster = Cluster::new(server.transfers.node.cluster.genesis.clone()).unwrap();
+        cluster.protocol.0 += 1;
+        let (caller, own) = (
+            crate::Follower::for_test_in(cluster.into()).transfers,
+            server.transfers.chain.sealed.get(),
+        );
+        caller.chain.sealed.set(own.clone());
+        caller.hear_seals(Seals { successor: Some(successors_seal()), ..Seals::default() });
+        let address = server.transfers.node.card().transfer_address(1);
+        let seals = ask_transfer_port(&ctx, &caller, address, own.unwrap().seal().clone()).await;
+        assert!(seals.is_none(), "it takes more from another release than a successor's seal");
+        assert!(server.transfers.successor().is_some());
     });
 }
 
