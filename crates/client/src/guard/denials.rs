@@ -1,8 +1,9 @@
 //! Chooses the SOA for a denial whose serial the sites doubt. Validating resolvers need one, and the
 //! guard's serial must never fall.
 //!
-//! Rule: it is the newest SOA that this run has passed on. Failing that it is the proof's own, which
-//! then raises the floor like any other serial.
+//! Rule: it is the proof's own if an honest site has exposed that and it is the newer, and it then raises
+//! the floor like any other serial. Otherwise it is the newest SOA that this run has passed on, and
+//! failing that the proof's own all the same.
 //!
 //! Rule: the proof's own is used only if the floor is *complete*, that is, covers every serial that was
 //! ever passed on. A loss of power can cost the floor its last second, and a new folder may replace a
@@ -79,8 +80,11 @@ impl PassedSoa {
             |it: &SignedSerial| newest == SignedSerial::of(apex) || it.fits(apex, &trust.key);
         let passed = newest.filter(|it| it.is_valid_at(now_s) && fits(it));
         let is_high_enough = finding.proof.seal().claim.height >= floor;
-        if passed.is_none() && is_high_enough && self.is_floor_complete() {
+        let is_newer = (self.height.load(SeqCst) + 1..=finding.exposed_height)
+            .contains(&finding.serial_height);
+        if (passed.is_none() || is_newer) && is_high_enough && self.is_floor_complete() {
             (finding.withholds_serial, finding.height) = (false, finding.serial_height);
+            return None;
         }
         passed
     }
