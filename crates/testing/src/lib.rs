@@ -1,9 +1,11 @@
 //! What the tests of several crates share. Nothing here is part of the `septet` command.
 
 mod logs;
+mod network;
 mod seeds;
 
 pub use logs::keep_logs;
+pub use network::is_in_own_network;
 pub use seeds::{dice, new_seeds};
 
 /// Returns `is_there`: whether the machine has `what` a test needs to set its scene.

@@ -37,7 +37,8 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         let path = folder.genesis_file();
         ensure!(joined == *genesis, "{} has changed: restore it", path.display());
     }
-    crate::volumes::check_durable(folder, config.peer_listen)?;
+    let is_trial = crate::trial::is_trial(&genesis.sites);
+    crate::volumes::check_durable(folder, is_trial)?;
     crate::volumes::check_access(folder)?;
     let token_warnings = handout.site_key(folder)?.test()?;
     Binary::load(config.binary.as_ref())?;
@@ -65,7 +66,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
             ));
         }
     }
-    let gaps = crate::sandbox::check(config)?;
+    let gaps = crate::sandbox::check(config, is_trial)?;
     // This process's limit on locked memory may not be the unit's, so it counts only if a large zone
     // is without segments.
     let is_copied = folder.incarnation().is_ok_and(|active| {

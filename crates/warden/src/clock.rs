@@ -1,17 +1,12 @@
 //! The way in which a site or a mirror rules out a pause, from its settings and its machine.
 
 use anyhow::Result;
-use septet_ledger::{ClockStatus, ClockWay, SiteCard};
+use septet_ledger::{ClockStatus, ClockWay};
 use septet_server::outside::{NamedClock, Opened, Way};
 
 const OFFER: &str = "Or set timekeeper = \"host\", since this machine can read its host's clock";
 const NO_HOST_CLOCK: &str = "this machine cannot read a KVM or VMware host's clock: name an NTP \
                              server, or see docs/site.md#paused-machines";
-
-/// Whether a cluster with these `sites` in its genesis file is a trial on one machine.
-pub(crate) fn is_trial(sites: &[SiteCard]) -> bool {
-    sites.iter().all(|card| card.host.is_loopback())
-}
 
 /// All that bears on that choice, besides the machine.
 #[derive(Clone, Copy, Debug)]

@@ -138,7 +138,7 @@ impl Config {
     /// loopback share one kernel, and so stop together.
     pub fn may_be_paused(&self, sites: &[SiteCard]) -> bool {
         self.timekeeper.is_some()
-            || !self.never_paused.unwrap_or_else(|| crate::clock::is_trial(sites))
+            || !self.never_paused.unwrap_or_else(|| crate::trial::is_trial(sites))
     }
 
     /// Those of the site in `folder`, which is one of `sites`.
@@ -146,7 +146,7 @@ impl Config {
         ClockSettings {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
-            is_trial: crate::clock::is_trial(sites),
+            is_trial: crate::trial::is_trial(sites),
             has_missed_a_pause: folder.missed_pause().read().may_be_present(),
         }
     }

@@ -33,6 +33,7 @@ pub mod tether;
 pub mod token;
 mod token_bucket;
 mod toml_error;
+mod trial;
 mod volumes;
 pub mod witness;
 
@@ -54,4 +55,5 @@ pub use segments::Keeper;
 pub use site_dir::Folder;
 pub use site_key::SiteKey;
 pub use stderr::Stderr;
+pub use trial::is_trial;
 pub use volumes::{check as check_volumes, check_durable};

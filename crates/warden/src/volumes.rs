@@ -15,7 +15,6 @@ use rustix::{
 };
 use std::{
     env, fs,
-    net::IpAddr,
     path::{Path, PathBuf},
 };
 use tracing::info;
@@ -96,10 +95,9 @@ pub(crate) fn allows_memory() -> bool {
     env::var_os(ALLOW_MEMORY_VARIABLE).is_some_and(|value| value == "1")
 }
 
-/// Fails if a folder lies in memory. A trial may want that: a site that its `peers` reach on
-/// loopback is one, and any other must say so.
-pub fn check_durable(folder: &Folder, peers: IpAddr) -> Result<()> {
-    if peers.is_loopback() || allows_memory() {
+/// Fails if a folder lies in memory, unless the site is part of a trial or its administrator wants that.
+pub fn check_durable(folder: &Folder, is_trial: bool) -> Result<()> {
+    if is_trial || allows_memory() {
         return Ok(());
     }
     match in_memory(folder).first() {

@@ -17,12 +17,11 @@ pub use signer::OtherSigner;
 pub use unbound::Unbound;
 
 use std::{
-    env, fs,
+    fs,
     io::{Seek, Write},
     net::SocketAddr,
     path::Path,
     process::Command,
-    thread,
 };
 
 /// What a validator makes of an answer (RFC 4035, section 4.3).
@@ -100,17 +99,4 @@ pub fn complaints_about_zone(origin: &str, file: &Path) -> Vec<String> {
     checkers.into_iter().filter_map(complaint).collect()
 }
 
-/// For a test that needs port 53, or mounts. True in namespaces of its own, with only loopback.
-/// Elsewhere it runs the calling test again in such, and is false once that has passed.
-pub fn is_in_own_network() -> bool {
-    const INSIDE: &str = "SEPTET_TEST_IN_NAMESPACE";
-    if env::var_os(INSIDE).is_some() {
-        assert_eq!(run(Command::new("ip").args(["link", "set", "lo", "up"]), "").code, Some(0));
-        return true;
-    }
-    let (mut again, test) = (Command::new("unshare"), env::current_exe().expect("the test's path"));
-    again.args(["--map-root-user", "--net", "--mount"]).arg(test).env(INSIDE, "1");
-    let inner = run(again.args(["--exact", thread::current().name().expect("a test")]), "");
-    assert!(inner.code == Some(0) && inner.text.contains("1 passed"), "{}", inner.text);
-    false
-}
+pub use septet_testing::is_in_own_network;

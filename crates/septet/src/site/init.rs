@@ -78,8 +78,10 @@ pub(super) fn run(options: Options) -> Result<()> {
         token,
     } = options;
     ensure!(!host.is_unspecified(), "others cannot reach {host}: give that as --listen instead");
+    // Only the genesis file can tell, so `site join` checks again.
+    let may_be_trial = host.is_loopback();
     ensure!(
-        witness.is_some() || no_witness || host.is_loopback(),
+        witness.is_some() || no_witness || may_be_trial,
         "without a witness, a restore from snapshots can lose saved updates: give --witness DIR, on \
          a volume that snapshots leave out, or accept that risk with --no-witness. See docs/witness.md"
     );
@@ -89,13 +91,18 @@ pub(super) fn run(options: Options) -> Result<()> {
         anyhow::bail!("those are the settings of site {}, and this is site {id}", old.id);
     }
     let timekeeper = timekeeper.or(old.as_ref().and_then(|it| it.timekeeper));
-    timekeeper.map_or(Ok(()), |it| Way::check_timekeeper(it, host.is_loopback()))?;
+    timekeeper.map_or(Ok(()), |it| Way::check_timekeeper(it, may_be_trial))?;
     let folder = claim(dir)?;
     let listen = listen.unwrap_or(host);
-    septet_warden::check_durable(&folder, listen)?;
+    septet_warden::check_durable(&folder, may_be_trial)?;
     if let Some(witness) = &witness {
         hand_over(witness, &folder)?;
-        WitnessFile::check_new(witness, &folder, listen, timekeeper.is_some() || !never_paused)?;
+        WitnessFile::check_new(
+            witness,
+            &folder,
+            may_be_trial,
+            timekeeper.is_some() || !never_paused,
+        )?;
     }
     let _owner = files::AsOwner::of(folder.path())?;
     files::create_private_dir(&folder.warden_dir())?;
@@ -111,7 +118,7 @@ pub(super) fn run(options: Options) -> Result<()> {
     }
     let member = septet_replica::secrets::create(&folder.secrets_dir(), FIRST_INCARNATION)?;
     folder.set_incarnation(FIRST_INCARNATION)?;
-    witness.iter().try_for_each(|dir| WitnessFile::note_new(dir, &folder, listen))?;
+    witness.iter().try_for_each(|dir| WitnessFile::note_new(dir, &folder, may_be_trial))?;
 
     let config = Config {
         format: None,

@@ -126,13 +126,18 @@ pub(crate) fn ensure_never_ran(folder: &Folder) -> Result<()> {
 /// Fails if the witness of a site that is about to join could not vouch for it.
 pub(super) fn check_witness(folder: &Folder, config: &Config, genesis: &Genesis) -> Result<()> {
     let Some(dir) = config.witness.as_ref().map(|it| folder.path().join(it)) else { return Ok(()) };
-    WitnessFile::check_new(&dir, folder, config.peer_listen, config.may_be_paused(&genesis.sites))
+    WitnessFile::check_new(
+        &dir,
+        folder,
+        septet_warden::is_trial(&genesis.sites),
+        config.may_be_paused(&genesis.sites),
+    )
 }
 
 /// Stores the zone and the books, and then the genesis, whose presence says that the site has joined.
 pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> Result<()> {
     let config = Config::load(folder)?;
-    septet_warden::check_durable(folder, config.peer_listen)?;
+    septet_warden::check_durable(folder, septet_warden::is_trial(&genesis.sites))?;
     check_witness(folder, &config, genesis)?;
     septet_warden::check_routes(config.id, &Vec::from_iter(&genesis.sites))?;
     let _owner = files::AsOwner::of(folder.path())?;

@@ -15,6 +15,8 @@ pine  NS  ns.example.net.
 ";
 const OWNERS: &str = "oak.quill. registry\npine.quill. acme\n";
 
+const FAR_HOST: &str = "192.0.2.4";
+
 const INIT: &str = "--dir site --administrator dee.administrator";
 pub const JOIN: &str = "site join --dir site --genesis genesis.json --zone quill.zone";
 
@@ -88,6 +90,34 @@ pub fn found(sites: &[Machine], acme: &Machine) -> (String, String) {
         }
     }
     (printed, acme_private)
+}
+
+/// Makes `c/site-1` to `c/site-4` without witnesses, and joins them to a cluster that is no trial, although
+/// only site 4 is beyond loopback. Returns the command by which acme sends updates.
+pub fn join_beyond_loopback(machine: &Machine, port: u16) -> String {
+    let host = |id| if id == 4 { FAR_HOST.into() } else { host(id) };
+    let apart = || Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
+    let sites = Vec::from_iter((1..=4).map(|id| init_at(apart(), id, &host(id), port)));
+    let (_, key) = found(&sites, machine);
+    for (site, id) in sites.iter().zip(1..) {
+        site.succeed(&format!("{JOIN} --owners owners.txt"));
+        machine.shell(&format!("mkdir -p c; cp -a {} c/site-{id}", site.path("site").display()));
+    }
+    send(&sites[0], "genesis.json", machine, "genesis.json");
+    format!("update --cluster cluster.json --key {key}")
+}
+
+/// Runs site 4 of that cluster until it is founded, which takes the other three. Needs a network of its own.
+pub fn run_far_site_until_founded(machine: &Machine) {
+    machine.shell(&format!("ip address add {FAR_HOST} dev lo"));
+    let mut warden = machine.spawn("site run --dir c/site-4");
+    machine.succeed("cluster-file --genesis genesis.json");
+    wait_for("all sites to serve", || {
+        let status = machine.run("status --cluster cluster.json --json", "").stdout;
+        let status: Value = serde_json::from_str(&status).ok()?;
+        (0..4).all(|index| status["replicas"][index]["state"] == "serving").then_some(())
+    });
+    warden.stop(Signal::SIGTERM);
 }
 
 /// Bug 374.
@@ -331,17 +361,17 @@ fn whoever_answers_at_the_sites_addresses_cannot_name_the_zone_key() {
 /// A filter on the test's thread plays a kernel without Landlock for all that it starts.
 #[test]
 fn a_site_does_not_start_without_a_sandbox_unless_its_administrator_allows_that() {
+    if !septet_testing::is_in_own_network() {
+        return;
+    }
     use nix::libc::{ENOSYS, SYS_landlock_create_ruleset};
     use seccompiler::{
         BpfProgram,
         SeccompAction::{Allow, Errno},
         SeccompFilter,
     };
-    let (ports, machine) = (Ports::claim(), Machine::new());
-    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(nix::sys::signal::SIGTERM);
-    machine.shell(
-        "sed -i '/^witness/d; s/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml",
-    );
+    let (ports, machine) = (Ports::claim(), Machine::with_env("SEPTET_ALLOW_TMPFS", "1"));
+    join_beyond_loopback(&machine, ports.base);
     let (calls, cpu) = ([(SYS_landlock_create_ruleset, Vec::new())], std::env::consts::ARCH);
     let filter =
         SeccompFilter::new(calls.into(), Allow, Errno(ENOSYS as u32), cpu.try_into().unwrap());

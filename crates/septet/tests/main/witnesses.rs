@@ -1,10 +1,15 @@
 //! Where a witness may lie, and what becomes of those that earlier releases have stored.
 
-use crate::harness::{Machine, Ports, repository, wait_for};
+use crate::{
+    deploy::{join_beyond_loopback, run_far_site_until_founded},
+    harness::{Machine, Ports, repository, wait_for},
+};
 use septet_ledger::Watermark;
-use septet_testing::needs;
+use septet_testing::{is_in_own_network, needs};
 use septet_warden::{Config, Folder, witness::WitnessFile};
 use std::fs;
+
+const GIVE_WITNESS: &str = r#"sed -i 's|^no_witness.*|witness = "../../w"|' c/site-1/site.toml"#;
 
 /// Runs the shell's `mounts` in a mount namespace, and gives what `site init` then says of a site in
 /// `disk/site` whose witness is `w`.
@@ -78,48 +83,44 @@ fn nor_with_one_that_its_disk_or_memory_holds_or_that_a_restored_kernel_would_mi
     }
 }
 
-/// Sites 1 to 3 are just a quorum. Site 1 listens beyond loopback, and so is no trial.
+/// Sites 1 to 3 are just a quorum. They listen on loopback, but site 4 does not, so they are no trial.
 #[test]
 fn a_site_that_has_its_witness_in_memory_fails_its_check_and_reports_that_and_votes() {
-    let (ports, machine) = (Ports::claim(), Machine::new());
-    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
-    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
-    up.stop(nix::sys::signal::SIGTERM);
-    machine.shell(&format!(
-        "mv c/witnesses/* {0}; rmdir c/witnesses; ln -s {0} c/witnesses
-         sed -i 's/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml",
-        memory.path().display()
-    ));
-    machine.succeed("site check --dir c/site-2");
-    machine.fail("site check --dir c/site-1", "lies in memory");
     // Such a site only stands in if its own folder is in memory.
-    if !needs("a TMPDIR on a disk", scratch_kind() != "tmpfs") {
+    if !needs("a TMPDIR on a disk", scratch_kind() != "tmpfs") || !is_in_own_network() {
         return;
     }
+    let (machine, memory) = (Machine::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let update = join_beyond_loopback(&machine, 5300);
+    machine.shell(&format!("ln -s {} w; {GIVE_WITNESS}", memory.path().display()));
+    machine.succeed("site check --dir c/site-2");
+    machine.fail("site check --dir c/site-1", "lies in memory");
     let _wardens = [1, 2, 3].map(|it| machine.spawn(&format!("site run --dir c/site-{it}")));
+    run_far_site_until_founded(&machine);
     wait_for("the problem", || {
-        let status = machine.run("status --cluster c/cluster.json --json", "").stdout;
+        let status = machine.run("status --cluster cluster.json --json", "").stdout;
         (status.contains("witness-unfit") && status.contains("lies in memory")).then_some(())
     });
     let script = "update add new.quill. 60 NS ns.example.\nsend\n";
-    assert_eq!(machine.update("c", "r1", "--timeout 60s", script).code, Some(0));
+    assert_eq!(machine.run(&format!("{update} --timeout 60s"), script).code, Some(0));
 }
 
 /// Sites 1 to 3 are just a quorum. Site 1 is no trial, and has its folder and its witness on two volumes.
 /// So the folder under the witness is on a third file system.
 #[test]
 fn a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_is_mounted() {
-    let (ports, machine) = (Ports::claim(), Machine::with_env("SEPTET_ALLOW_TMPFS", "1"));
-    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
-    up.stop(nix::sys::signal::SIGTERM);
+    if !is_in_own_network() {
+        return;
+    }
+    let machine = Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
+    let update = join_beyond_loopback(&machine, 5300);
+    machine.shell(GIVE_WITNESS);
     machine.write(
         "mount.sh",
-        r#"mv c/site-1 site; mkdir c/site-1 volume w
+        "mv c/site-1 site; mkdir c/site-1 volume w
         mount -t tmpfs none c/site-1; cp -a site/. c/site-1
-        mount -t tmpfs none volume; mv c/witnesses/site-1-* volume; mount --bind volume w
-        sed -i 's/^peer_listen.*/peer_listen = "0.0.0.0"/; s|^witness.*|witness = "../../w"|' \
-            c/site-1/site.toml
-        exec sleep infinity"#,
+        mount -t tmpfs none volume; mount --bind volume w
+        exec sleep infinity",
     );
     let namespace =
         machine.spawn_program("unshare --map-root-user --mount sh -e mount.sh".split(' '));
@@ -130,9 +131,10 @@ fn a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_
     let run = || machine.spawn_under(&inside, "site run --dir c/site-1");
     let saves = |name: &str, timeout: &str| {
         let script = format!("update add {name}.quill. 60 NS ns.example.\nsend\n");
-        machine.update("c", "r1", &format!("--timeout {timeout}"), &script).code == Some(0)
+        machine.run(&format!("{update} --timeout {timeout}"), &script).code == Some(0)
     };
     let mut warden = run();
+    run_far_site_until_founded(&machine);
     assert!(saves("first", "60s"));
 
     machine.shell(&format!("{inside} umount -l w"));

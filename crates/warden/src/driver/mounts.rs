@@ -159,7 +159,10 @@ impl Warden {
         }
         ensure!(!folder.has_withdrawn()?, "it has withdrawn from its cluster: restart the warden");
         volumes::check(folder)?;
-        volumes::check_durable(folder, self.releases.newest().config.peer_listen)?;
+        volumes::check_durable(
+            folder,
+            crate::trial::is_trial(&self.releases.cluster().genesis.sites),
+        )?;
         folder.incarnations()
     }
 

@@ -66,13 +66,13 @@ impl Gap {
 }
 
 /// What this kernel does not enforce. Fails if an intruder would outlast every recovery, unless the
-/// site is on loopback or its administrator has agreed.
-pub(crate) fn check(config: &crate::Config) -> Result<Vec<Gap>> {
+/// site [is a trial](crate::trial) or its administrator has agreed.
+pub(crate) fn check(config: &crate::Config, is_trial: bool) -> Result<Vec<Gap>> {
     let tried = std::thread::spawn(|| confine_to_network(&[])).join();
     let gaps = tried.expect("a panic ends the process")?;
     if let Some(gap) = gaps.iter().find(|gap| matches!(gap, Gap::Files | Gap::SystemCalls)) {
         anyhow::ensure!(
-            config.allow_no_sandbox.unwrap_or(config.peer_listen.is_loopback()),
+            config.allow_no_sandbox.unwrap_or(is_trial),
             "{}, or set allow_no_sandbox = true in site.toml",
             gap.warning()
         );

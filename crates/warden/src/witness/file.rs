@@ -9,7 +9,7 @@ use crate::{Config, Folder};
 use anyhow::Result;
 use septet_ledger::Cluster;
 use sha2::{Digest, Sha256};
-use std::{net::IpAddr, path::Path};
+use std::path::Path;
 use tracing::warn;
 
 /// One site's record on disk. No method waits for its volume for more than a few seconds.
@@ -29,28 +29,31 @@ impl WitnessFile {
         // A machine that replaces the site may be given the same volume, and counts from 1 again.
         let owner = Sha256::digest([cluster.id, folder.public_key()?].concat());
         let path = dir.join(format!("site-{}-{}", config.id, hex::encode(&owner[..8])));
-        let place =
-            Place { path, site: folder.clone(), is_trial: config.peer_listen.is_loopback() };
+        let place = Place {
+            path,
+            site: folder.clone(),
+            is_trial: crate::trial::is_trial(&cluster.genesis.sites),
+        };
         let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
         Ok(Some(Self { place, may_be_paused, is_in_this_process: false }))
     }
 
-    /// Fails if a witness in `dir` could not vouch for a site in `folder` that is yet to run, and
-    /// that its `peers` reach at this address. A trial on loopback may keep it anywhere.
+    /// Fails if a witness in `dir` could not vouch for a site in `folder` that is yet to run.
+    /// A trial may keep it anywhere.
     pub fn check_new(
         dir: &Path,
         folder: &Folder,
-        peers: IpAddr,
+        is_trial: bool,
         may_be_paused: bool,
     ) -> Result<()> {
-        let place = Place::of_new(dir, folder, peers);
+        let place = Place::of_new(dir, folder, is_trial);
         Self { place, may_be_paused, is_in_this_process: false }.check_fitness()
     }
 
     /// Notes the volume of such a witness, which may not be mounted when the site first runs.
-    pub fn note_new(dir: &Path, folder: &Folder, peers: IpAddr) -> Result<()> {
-        let mut helper = Helper::new(Place::of_new(dir, folder, peers), false);
-        if !peers.is_loopback() {
+    pub fn note_new(dir: &Path, folder: &Folder, is_trial: bool) -> Result<()> {
+        let mut helper = Helper::new(Place::of_new(dir, folder, is_trial), false);
+        if !is_trial {
             helper.ask(&Request::CheckVolume { may_be_paused: false })?;
             helper.note_seat();
         }

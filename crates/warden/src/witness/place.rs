@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     fs, io,
-    net::IpAddr,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -16,7 +15,7 @@ use std::{
 pub(super) struct Place {
     pub path: PathBuf,
     pub site: Folder,
-    /// A site on loopback has no other volume to use, and is restored by copying its folder.
+    /// A trial has no other volume to use, and is restored by copying its folder.
     pub is_trial: bool,
 }
 
@@ -45,9 +44,9 @@ impl Request {
 }
 
 impl Place {
-    /// For a site that has no cluster yet, and that its `peers` reach at this address.
-    pub fn of_new(dir: &Path, site: &Folder, peers: IpAddr) -> Self {
-        Self { path: dir.join("site"), site: site.clone(), is_trial: peers.is_loopback() }
+    /// For a site that has no cluster yet.
+    pub fn of_new(dir: &Path, site: &Folder, is_trial: bool) -> Self {
+        Self { path: dir.join("site"), site: site.clone(), is_trial }
     }
 
     /// Returns what the file held, if the request reads it. A write begins only after `announce`.

@@ -35,19 +35,28 @@ fn found() -> (Arc<Cluster>, Watermark) {
     )
 }
 
-/// A site's folder with a folder `witness` beside it, and what is kept at `place`.
+/// A site's folder with a folder `witness` beside it, and what is kept at `place`. All sites of its
+/// cluster are on loopback, but for another at `host`.
 pub(super) fn site_with_witness(
     place: &str,
     host: &str,
 ) -> (tempfile::TempDir, WitnessFile, Record) {
     let (dir, (cluster, watermark)) = (tempfile::tempdir().unwrap(), founded());
+    let mut genesis = cluster.genesis.clone();
+    for card in &mut genesis.sites {
+        let offset = 10 * u16::from(card.id);
+        card.host = if card.id == 7 { host } else { "127.0.0.1" }.parse().unwrap();
+        (card.dns_port, card.http_port, card.peer_port) =
+            (5301 + offset, 5302 + offset, 5303 + offset);
+    }
+    let cluster = Cluster::new(genesis).unwrap();
     for folder in ["site/data", "site/warden", "witness"] {
         fs::create_dir_all(dir.path().join(folder)).unwrap();
     }
     fs::write(dir.path().join("site/warden/site.key"), [1; 32]).unwrap();
     let rest = "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'";
     let config: Config =
-        toml::from_str(&format!("{rest}\npeer_listen = '{host}'\nwitness = '{place}'")).unwrap();
+        toml::from_str(&format!("{rest}\npeer_listen = '127.0.0.1'\nwitness = '{place}'")).unwrap();
     let file = WitnessFile::of(&Folder::new(dir.path().join("site")), &config, &cluster).unwrap();
     let file = file.unwrap().in_this_process();
     let mut record = Record::default();
