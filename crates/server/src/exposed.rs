@@ -114,6 +114,11 @@ impl Exposed {
         readings.parted_since(since).filter(|_| readings.read_until() >= until)
     }
 
+    /// For how long the outside clock shows that the uptime has stood still, in all. It never falls.
+    pub fn lost_time(&self) -> Duration {
+        self.readings().lost()
+    }
+
     /// A mirror has asked at `now` that views [offer subleases](View::offers_sublease).
     pub fn want_sublease(&self, now: Duration) {
         self.0.sublease_ns.store((now + Duration::from_secs(2)).as_nanos() as u64, SeqCst);

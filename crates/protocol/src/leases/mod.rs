@@ -110,6 +110,8 @@ pub struct Leases {
     /// Grants that this site gave before this run end by then.
     forgotten_until: Option<Duration>,
     is_granting: bool,
+    /// See [`Self::grant_until`].
+    grants_until: Duration,
     is_asking: bool,
     has_relinquished: bool,
     /// This replica is among them.
@@ -196,6 +198,7 @@ impl Leases {
             own_forgotten_until: None,
             forgotten_until: None,
             is_granting: false,
+            grants_until: Duration::MAX,
             is_asking: false,
             has_relinquished: false,
             peers: BTreeMap::new(),
@@ -235,6 +238,15 @@ impl Leases {
     /// Whether it gives grants.
     pub fn is_granting(&self) -> bool {
         self.is_granting
+    }
+
+    /// It gives no grant from that time on, since its machine may have been restored with its memory.
+    pub fn grant_until(&mut self, until: Duration) {
+        self.grants_until = until;
+    }
+
+    fn may_grant(&self, now: Duration) -> bool {
+        self.is_granting && now < self.grants_until
     }
 
     /// From now on it asks for grants, and so its peers wait for its fences.
@@ -471,7 +483,8 @@ impl Leases {
 
     fn grant(&mut self, to: &Identity, now: Duration) -> Option<Grant> {
         let stretch = self.stretch_to(self.peers.get(to)?.site);
-        let peer = self.peers.get_mut(to).filter(|_| self.is_granting)?;
+        let may_grant = self.may_grant(now);
+        let peer = self.peers.get_mut(to).filter(|_| may_grant)?;
         let lease = self.timing.lease(self.me.site, peer.site);
         if !peer.given.is_wanted(lease, now) {
             return None;

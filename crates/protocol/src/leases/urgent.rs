@@ -24,9 +24,9 @@ impl Leases {
     }
 
     pub(super) fn grant_at_once(&mut self, to: Peer, now: Duration) {
-        let (floor, status) = (self.fenced(), self.status());
+        let (floor, status, may_grant) = (self.fenced(), self.status(), self.may_grant(now));
         let peer = self.peers.get_mut(&to.identity);
-        let Some(peer) = peer.filter(|it| self.is_granting && it.urgent_at <= now) else { return };
+        let Some(peer) = peer.filter(|it| may_grant && it.urgent_at <= now) else { return };
         peer.urgent_at = now + GRANT_GAP;
         let grant = peer.given.grant(floor, &self.early, Duration::ZERO, now);
         let message = Message { grant, ..status };

@@ -38,7 +38,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use undecided::{Covered, UndecidedFences};
+use undecided::UndecidedFences;
 use unsealed::UnsealedVersions;
 
 /// Versions that may be stored and not yet exposed. More are passed over.
@@ -77,6 +77,8 @@ pub enum Event {
     Demanded(Vec<Identity>),
     /// The machine may be paused, whatever its administrator has said.
     Paused,
+    /// See [`Leases::grant_until`].
+    Vouched(Duration),
     /// The view of the last step is out. It follows each step.
     Shown,
     /// See [`Leases::stretch_by`].
@@ -143,7 +145,7 @@ pub struct Publication {
     early_fences: BTreeMap<Hash, u64>,
     undecided: UndecidedFences,
     /// What the view covers without them.
-    spared: Covered,
+    spared_until: Duration,
     common: CommonFacts,
     promptness: Promptness,
     /// What that has last found.
@@ -179,7 +181,7 @@ impl Publication {
             prospects: BTreeMap::new(),
             early_fences: BTreeMap::new(),
             undecided: UndecidedFences::default(),
-            spared: Covered::default(),
+            spared_until: Duration::ZERO,
             promptness: Promptness::default(),
             are_sites_prompt: false,
             linked_at: Duration::MAX,
@@ -208,8 +210,7 @@ impl Publication {
     /// A view with nothing but a lease and a fence. Whatever any site has acknowledged within that
     /// lease is in a version that this replica has executed.
     pub fn lease_of_executed_log(&self) -> View {
-        let Covered { lease_until, granted_until } = self.spared;
-        View { lease_until, granted_until, fenced: self.view.decided(), ..View::default() }
+        View { lease_until: self.spared_until, fenced: self.view.decided(), ..View::default() }
     }
 
     /// Takes one event. Nothing follows from it before the next [`Self::step`].
@@ -238,6 +239,7 @@ impl Publication {
             }
             Event::Demanded(linked) => self.leases.ask_at_once(linked, now),
             Event::Shown => self.leases.on_shown(self.view.offers_sublease, now),
+            Event::Vouched(until) => self.leases.grant_until(until),
             Event::Paused => self.may_be_paused = true,
             Event::Stretched(stretch) => self.leases.stretch_by(stretch),
         }
@@ -450,10 +452,9 @@ impl Publication {
         stall.allow(query_wait);
         let decided = leases.fenced().records;
         let is_stalled = !withholds_versions && stall.observe(decided, self.exposed_height, now);
-        self.spared = self.undecided.observe(view, decided, now);
-        let spared_until = leases.spared_until().min(view.lease_until).max(self.spared.lease_until);
-        self.spared.lease_until = spared_until;
-        self.spared.granted_until = self.spared.granted_until.max(spared_until);
+        let covered = self.undecided.observe(view, decided, now);
+        let spared_until = leases.spared_until().min(view.lease_until).max(covered);
+        self.spared_until = spared_until;
         view.undecided =
             (view.fenced > decided).then_some(Undecided { above: decided, spared_until });
         view.awaits_grants = !(leases.is_cut_off() || is_roster_old || newest.is_none());

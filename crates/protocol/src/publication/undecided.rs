@@ -5,33 +5,22 @@
 use septet_server::View;
 use std::{collections::BTreeMap, time::Duration};
 
-/// The arrivals that a view's lease has covered so far.
-#[derive(Clone, Copy, Default)]
-pub struct Covered {
-    pub lease_until: Duration,
-    pub granted_until: Duration,
-}
-
 #[derive(Default)]
 pub struct UndecidedFences {
     /// For each height that queries have been told to wait for, what was covered before.
-    before: BTreeMap<u64, Covered>,
-    covered: Covered,
+    before: BTreeMap<u64, Duration>,
+    /// The arrivals that a view's lease has covered so far.
+    covered: Duration,
 }
 
 impl UndecidedFences {
     /// The versions up to `decided` are final. Returns what `view` covers without any later fence.
-    pub fn observe(&mut self, view: &View, decided: u64, now: Duration) -> Covered {
-        let View { lease_until, granted_until, fenced, .. } = *view;
+    pub fn observe(&mut self, view: &View, decided: u64, now: Duration) -> Duration {
+        let View { lease_until, fenced, .. } = *view;
         self.before.entry(fenced).or_insert(self.covered);
         self.before.retain(|height, _| fenced.min(*height) > decided);
-        self.covered =
-            Covered { lease_until: lease_until.min(now), granted_until: granted_until.min(now) };
-        let before = self.before.values();
-        Covered {
-            lease_until: before.clone().map(|it| it.lease_until).fold(lease_until, Ord::min),
-            granted_until: before.map(|it| it.granted_until).fold(granted_until, Ord::min),
-        }
+        self.covered = lease_until.min(now);
+        self.before.values().copied().fold(lease_until, Ord::min)
     }
 }
 
@@ -45,7 +34,7 @@ mod tests {
         let steps = [(5, 4, 4), (10, 5, 4), (400, 6, 4), (410, 6, 5), (420, 5, 5)];
         let spared = steps.map(|(at_ms, fenced, decided)| {
             let view = View { fenced, lease_until: ms(at_ms + 100), ..View::default() };
-            fences.observe(&view, decided, ms(at_ms)).lease_until
+            fences.observe(&view, decided, ms(at_ms))
         });
         assert_eq!(spared, [105, 5, 5, 10, 520].map(ms));
     }

@@ -152,7 +152,7 @@ impl Mempool {
 
     /// Whatever was acknowledged within the lease of `view`, anywhere, is in a version that this replica has fenced.
     pub fn note_lease(&self, view: &View) {
-        self.rooms.lock().1 = view.granted_until;
+        self.rooms.lock().1 = view.lease_until;
         self.stock.lock().note_lease(view.lease_until, view.fenced, self.node.meter.now());
     }
 

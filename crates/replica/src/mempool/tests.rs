@@ -866,10 +866,11 @@ fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() 
     let told = || mempool.room_teller()(&resent, Ok(Ok(()))).map(Room::bytes);
     mempool.note_rooms(rooms(&log));
     mempool.settle(Arc::new(log.state().clone()));
-    mempool
-        .note_lease(&View { granted_until: START - Duration::from_millis(1), ..View::default() });
+    // So it is after a pause with the clocks: the grants seem to last, but no peer has confirmed that.
+    let lease_until = START - Duration::from_millis(1);
+    mempool.note_lease(&View { lease_until, granted_until: 2 * START, ..View::default() });
     assert_eq!(told(), None, "the others may have filled the quota since its lease ended");
-    mempool.note_lease(&View { granted_until: START, ..View::default() });
+    mempool.note_lease(&View { lease_until: START, ..View::default() });
     assert_eq!(told(), Some(128 << 20));
 
     let quota = septet_ledger::Quota { growth_mib: 0, ..septet_ledger::Quota::DEFAULT };

@@ -245,6 +245,7 @@ impl Publisher {
             let (is_surrendering, hello) = self.read_news(&mut ctx, publication);
             self.node.timing.follow(publication.leases().timing());
             let now = (self.uptime)();
+            pauses.limit_grants(publication, &self.witnessed, now);
             let is_renewing = now >= renew_at;
             if is_renewing {
                 renew_at = now + timing.renewal;

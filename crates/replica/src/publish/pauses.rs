@@ -1,6 +1,7 @@
 //! What the publisher does because its machine may be paused: it asks the peers as soon as queries wait
-//! for them, and gives up a clock that has missed a pause.
+//! for them, gives up a clock that has missed a pause, and grants only while its witness is read.
 
+use crate::vote_gate::fitness::witness::Witnessed;
 use septet_protocol::{
     Identity, Peer,
     leases::{Message, Run, URGENT_ASK_PERIOD},
@@ -16,16 +17,31 @@ pub struct Pauses {
     watch: PauseWatch,
     /// When it last asked at once. An ask's stamp is in whole microseconds.
     asked_at: Duration,
+    /// The [lost time](Exposed::lost_time) that has been charged.
+    charged: Duration,
 }
 
 impl Pauses {
     pub fn new(exposed: Exposed, may_be_paused: bool, run: Run, faults: usize) -> Self {
         let watch = PauseWatch::new(run, faults);
-        Self { exposed, may_be_paused, watch, asked_at: Duration::ZERO }
+        Self { exposed, may_be_paused, watch, asked_at: Duration::ZERO, charged: Duration::ZERO }
     }
 
     pub fn hear(&mut self, from: Peer, message: &Message, now: Duration) {
         self.watch.hear(from, message, now);
+    }
+
+    /// Lets the replica grant only while its witness shows that the machine was not restored.
+    pub fn limit_grants(
+        &mut self,
+        publication: &mut Publication,
+        witnessed: &Witnessed,
+        now: Duration,
+    ) {
+        if self.may_be_paused {
+            let before = std::mem::replace(&mut self.charged, self.exposed.lost_time());
+            publication.handle(Event::Vouched(witnessed.vouches_until(self.charged - before)), now);
+        }
     }
 
     /// Call it before each step.

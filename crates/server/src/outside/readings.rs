@@ -82,12 +82,19 @@ pub struct Readings {
     /// The last to have begun.
     latest: Option<Reading>,
     agreement: Option<Agreement>,
+    lost: Duration,
 }
 
 impl Readings {
     /// Adds one, and forgets those that are too old.
     pub fn note(&mut self, reading: Reading) {
-        self.agreement = Some(self.agreement.map_or(Agreement::of(reading), |it| it.with(reading)));
+        let agreement = self.agreement.map_or(Agreement::of(reading), |it| it.with(reading));
+        if let Some(old) =
+            self.agreement.replace(agreement).filter(|it| it.since != agreement.since)
+        {
+            let leap_ns = u64::try_from(agreement.least_ns - old.most_ns).unwrap_or(0);
+            self.lost = self.lost.saturating_add(Duration::from_nanos(leap_ns));
+        }
         if self.latest.is_none_or(|it| it.began <= reading.began) {
             self.latest = Some(reading);
         }
@@ -100,6 +107,11 @@ impl Readings {
             _ => self.past.push_back(reading),
         }
         while self.past.pop_front_if(|it| it.ended + KEPT < reading.ended).is_some() {}
+    }
+
+    /// The sum of the leaps by which the outside clock has gained, as in a pause or a step forward.
+    pub fn lost(&self) -> Duration {
+        self.lost
     }
 
     /// The uptime up to which queries have had a reading.
@@ -206,6 +218,18 @@ mod tests {
     fn a_reply_from_before_a_pause_that_is_read_after_it_hides_nothing() {
         let late = [150, 1_150, 205];
         assert_eq!(left_ms(&[[100, 1_100, 100], [200, 1_700, 201], late]), 0);
+    }
+
+    #[test]
+    fn a_pause_is_lost_time_and_a_step_back_gives_none_back() {
+        let mut all = Readings::default();
+        let lost_ms =
+            [[100, 1_100], [200, 1_201], [300, 6_301], [400, 400], [500, 2_500]].map(|it| {
+                let [began, time] = it.map(|ms| ms * MS);
+                all.note(Reading { began, time, ended: began, resolution: Duration::ZERO });
+                all.lost().as_millis()
+            });
+        assert_eq!(lost_ms, [0, 0, 5_000, 5_000, 7_000]);
     }
 
     #[test]

@@ -296,9 +296,9 @@ fn votes_resume_when_an_empty_volume_is_mounted_in_place_of_a_hung_witness() {
 }
 
 /// Copies of the paused sites go on with the same witnesses in another network, and save a name.
-/// To wake the originals then is to restore the sites with their memory. They should refuse the query.
+/// To wake the originals then is to restore the sites with their memory. Bug 2037.
 #[test]
-fn known_bug_2037_sites_restored_with_their_memory_answer_while_their_witnesses_are_away() {
+fn sites_restored_with_their_memory_deny_no_saved_name_while_their_witnesses_are_away() {
     use nix::sys::signal::Signal;
     let mut cluster = small_cluster().sites(4).start();
     let run = |cluster: &Cluster, script| shell(cluster, 1, &format!("cd ..; {script}"));
@@ -314,7 +314,8 @@ fn known_bug_2037_sites_restored_with_their_memory_answer_while_their_witnesses_
     originals.retain(|it| !words(it.pid()).contains("witness-helper"));
     originals.retain(|it| it.signal(Signal::SIGSTOP).is_ok());
     wait_until("all have paused", || originals.iter().all(|it| it.is_paused() || !it.is_alive()));
-    let script = r#"ip link set lo up
+    // A snapshot and a restore take longer than a read of the witness vouches for.
+    let script = r#"sleep 2; ip link set lo up
         for it in 1 2 3 4; do cp -a site-$it copy-$it; "$0" site run --quiet --dir copy-$it & done
         for it in 1 2 3 4 5 6; do
             printf 'update add %s 60 NS ns.example.\nsend\n' "$3" |
@@ -331,8 +332,12 @@ fn known_bug_2037_sites_restored_with_their_memory_answer_while_their_witnesses_
     originals.iter().for_each(|it| drop(it.signal(Signal::SIGCONT)));
     assert!(outcome.success(), "the copies have saved nothing");
 
-    wait_until("a site denies the saved name, unmarked", || {
-        let mut replies = cluster.sites().flat_map(|site| cluster.ask(site, SAVED, Rtype::NS));
-        replies.any(|it| it.rcode == septet_lab::Rcode::NXDOMAIN && !it.marked)
+    let (woken, mut refusals) = (std::time::Instant::now(), 0);
+    wait_until("they have refused it for a while", || {
+        for reply in cluster.sites().flat_map(|site| cluster.ask(site, SAVED, Rtype::NS)) {
+            assert_eq!(reply.rcode, septet_lab::Rcode::SERVFAIL, "marked: {}", reply.marked);
+            refusals += 1;
+        }
+        refusals >= 8 && woken.elapsed().as_secs() >= 5
     });
 }

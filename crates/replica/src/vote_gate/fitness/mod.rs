@@ -22,6 +22,7 @@
 //! restored with its memory.
 
 mod exchange;
+mod reads;
 pub mod rejoin;
 pub mod witness;
 

@@ -18,6 +18,7 @@
 //! witness that began after it was asked, or on its administrator's word
 //! (journal/bug-784-pledges-of-a-restored-memory.md).
 
+use super::reads::Reads;
 use crate::{
     vote_gate::{VoteGate, flush_times::Volume},
     votes::StoredVotes,
@@ -88,6 +89,8 @@ pub struct Witnessed {
     is_late: Watched<bool>,
     /// How many pledges have begun to wait for a read, and how many of those have had it.
     rereads: Watched<(u64, u64)>,
+    /// None until the replica's grants [depend on them](Witnessed::vouches_until).
+    reads: Mutex<Option<Reads>>,
 }
 
 /// The votes of this run, on their way to the witness.
@@ -101,6 +104,8 @@ struct Votes {
     /// How many have begun to wait, and how many of those the witness has.
     begun: u64,
     witnessed: u64,
+    /// The last of them that something waits for. Later ones only keep the [`Reads`] recent.
+    awaited: u64,
     /// The uptime since which one has waited without any answer.
     waiting_since: Duration,
     /// The number of the last recheck, which is counted among them, and the uptime at which it is given up.
@@ -111,7 +116,7 @@ struct Votes {
 
 impl Votes {
     fn is_waiting(&self) -> bool {
-        self.witnessed < self.begun
+        self.witnessed < self.awaited
     }
 }
 
@@ -143,6 +148,24 @@ impl Witnessed {
     /// Whether the witness had a vote at the start that the vote journal lacked.
     pub fn shows_lost_votes(&self) -> bool {
         *self.shows_lost_votes.lock()
+    }
+
+    /// The uptime until which a machine that may be paused can grant leases. It has `lost` so much time
+    /// since the last call. From the first call on, the witness is also read while no vote waits.
+    pub fn vouches_until(&self, lost: Duration) -> Duration {
+        if !self.votes.with(|votes| votes.must_wait) {
+            return Duration::MAX;
+        }
+        let mut reads = self.reads.lock();
+        let reads = reads.get_or_insert_default();
+        reads.charge(lost);
+        reads.vouched_until()
+    }
+
+    fn begin_read(&self, votes: &mut Votes, now: Duration) -> u64 {
+        votes.begun += u64::from(votes.must_wait);
+        self.reads.lock().iter_mut().for_each(|reads| reads.note_ask(votes.begun, now));
+        votes.begun
     }
 
     /// A lease takes every version that a quorum has fenced, and so every saved update.
@@ -250,14 +273,15 @@ impl VoteGate {
     /// Gives the number under which the warden will answer.
     fn ask_witness(&self, place: JournalPlace) -> u64 {
         self.witnessed.votes.update(|votes| {
+            let now = (self.node.uptime)();
             if !votes.is_waiting() {
-                votes.waiting_since = (self.node.uptime)();
+                votes.waiting_since = now;
             }
             if votes.ended_in.is_none() {
                 votes.last = votes.last.max(place);
             }
-            votes.begun += u64::from(votes.must_wait);
-            votes.begun
+            votes.awaited = self.witnessed.begin_read(votes, now);
+            votes.awaited
         })
     }
 
@@ -307,8 +331,9 @@ impl VoteGate {
     /// See [`septet_ledger::handover::Order::SendVote`].
     pub fn send_vote(&self, number: u64) {
         let now = (self.node.uptime)();
+        self.witnessed.reads.lock().iter_mut().for_each(|reads| reads.note_answer(number));
         let since = self.witnessed.votes.update(|votes| {
-            let is_new = number > votes.witnessed;
+            let is_new = number > votes.witnessed && votes.is_waiting();
             votes.witnessed = votes.witnessed.max(number);
             is_new.then(|| std::mem::replace(&mut votes.waiting_since, now))
         });
@@ -399,6 +424,10 @@ impl VoteGate {
                 _ = ctx.sleep(REPORT_INTERVAL) => {},
                 _ = disk.until(|now| *now != before) => {},
             }
+            let now = (self.node.uptime)();
+            if self.witnessed.reads.lock().as_ref().is_some_and(|reads| reads.is_due(now)) {
+                votes.with(|votes| self.witnessed.begin_read(votes, now));
+            }
             // The count comes first, so that the watermark has all those votes.
             seen = votes.get();
             if self.is_witness_late() != self.witnessed.is_late.get() {
@@ -418,7 +447,7 @@ impl VoteGate {
                 }
                 continue;
             };
-            if seen.is_waiting() || is_repeat || told.as_ref() != Some(&watermark) {
+            if seen.witnessed < seen.begun || is_repeat || told.as_ref() != Some(&watermark) {
                 report(Report::Vote(seen.begun, encode(&watermark).into()));
                 told = Some(watermark);
             }
@@ -490,6 +519,36 @@ mod tests {
                 gate.send_vote(number);
                 assert!(vote.now_or_never().is_some());
             }
+        });
+    }
+
+    /// Bug 2037.
+    #[test]
+    fn a_witness_that_grants_depend_on_is_read_without_a_vote_and_vouches_only_while_it_answers() {
+        with_reports(Mark::default(), async |ctx, gate, last_report| {
+            let vouches = || gate.witnessed.vouches_until(Duration::ZERO) > (gate.node.uptime)();
+            assert!(!vouches());
+            ctx.sleep(2 * REPORT_INTERVAL).await;
+            gate.send_vote(last_report().0);
+            assert!(vouches());
+            gate.witnessed.vouches_until(2 * LATE_AFTER);
+            ctx.sleep(2 * REPORT_INTERVAL).await;
+            assert!(!vouches() && gate.witnessed.waiting_since().is_none());
+            gate.send_vote(last_report().0);
+            assert!(vouches());
+        });
+    }
+
+    /// Its machine is restored with its memory and its uptime here, and it has no outside clock.
+    #[test]
+    #[should_panic(expected = "it grants before its witness is read")]
+    fn known_bug_2037_a_restore_that_no_clock_shows_ends_the_grants_at_once() {
+        with_reports(Mark::default(), async |ctx, gate, last_report| {
+            let vouches = || gate.witnessed.vouches_until(Duration::ZERO) > (gate.node.uptime)();
+            assert!(!vouches());
+            ctx.sleep(2 * REPORT_INTERVAL).await;
+            gate.send_vote(last_report().0);
+            assert!(!vouches(), "it grants before its witness is read");
         });
     }
 
