@@ -32,7 +32,16 @@ pub struct JournalPlace {
     /// The number of that journal's last file with a record.
     pub file: u64,
     /// How many records that file has.
-    pub records: u64,
+    pub records: u32,
+    /// Of those records, since a restored machine can write as many others. Releases before 0.4.0 left it 0.
+    pub digest: u32,
+}
+
+impl JournalPlace {
+    /// Whether `other` is as far, by other records.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.digest != 0 && self != other && *self == Self { digest: self.digest, ..*other }
+    }
 }
 
 /// Rule: it names only what has been flushed, so no crash or power cut leaves a disk below it.
@@ -85,6 +94,7 @@ impl Watermark {
     /// from before it. Its vote journals reach `round` and `place`.
     pub fn has_votes_beyond(&self, epoch: u64, round: (u64, u64), place: JournalPlace) -> bool {
         (self.round.0 >= epoch && self.round > round)
-            || (self.last_vote.epoch >= epoch && self.last_vote > place)
+            || (self.last_vote.epoch >= epoch
+                && (self.last_vote > place || self.last_vote.conflicts_with(&place)))
     }
 }

@@ -60,6 +60,9 @@ pub struct Mirror {
     pub exposed: Exposed,
     /// Given before it runs, if it is to be the primary of stock secondaries.
     pub journal: Option<Arc<Journal>>,
+    /// The latest that the machine's boot has been dated. A seal is no younger than that and the uptime
+    /// say, or a thief who holds the date back could keep an old seal recent.
+    pub booted_ms: u64,
     handshake: Handshake,
     replica: SocketAddr,
     state: Watched<State>,
@@ -159,7 +162,15 @@ impl Mirror {
             Exposed::on_demand(),
         );
         exposed.publish(View { cut_off: true, ..View::default() });
-        Self { node, exposed, journal: None, handshake: Handshake::new(key), replica, state }
+        Self {
+            node,
+            exposed,
+            journal: None,
+            booted_ms: 0,
+            handshake: Handshake::new(key),
+            replica,
+            state,
+        }
     }
 
     /// Shows it a roster, which counts if it is sealed and the latest so far. False if it is not sealed.
@@ -511,8 +522,12 @@ impl Mirror {
     /// Takes a sealed `claim` as evidence, if it has the mirror's roster.
     fn note_seal(&self, state: &mut State, claim: &Claim) {
         if state.voices.roster().is_some_and(|it| it.summary.seal.claim.roster == claim.roster) {
-            let age = Duration::from_millis(claim.time_ms.abs_diff(self.node.date_ms()));
-            state.recency.renew(self.node.meter.now(), age);
+            let by_uptime_ms = self.booted_ms + (self.node.uptime)().as_millis() as u64;
+            let age_ms = claim
+                .time_ms
+                .abs_diff(self.node.date_ms())
+                .max(by_uptime_ms.saturating_sub(claim.time_ms));
+            state.recency.renew(self.node.meter.now(), Duration::from_millis(age_ms));
         }
     }
 

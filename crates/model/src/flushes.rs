@@ -2,7 +2,7 @@
 //!
 //! This is a model of the Rules, and runs none of the product's code. The site casts a row of votes, each
 //! for one of two things that conflict. A vote counts as sent when its signature leaves, by itself or in
-//! a certificate. The witness knows only how many the journal has.
+//! a certificate. The witness knows how many the journal has, and a digest of them.
 
 use crate::Outcome;
 use stateright::{Model, Property};
@@ -29,6 +29,8 @@ pub enum Mutant {
     ExcusesLastRecord,
     /// A warden compares the file with what its replica has told it, and not with what it has written.
     ComparesWithMemory,
+    /// A witness knows only how many votes the journal has.
+    OnlyCounts,
 }
 
 /// One search.
@@ -37,9 +39,6 @@ pub struct Scenario {
     /// How many votes the site may cast.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=8))]
     pub votes: u8,
-    /// The power may also fail between a restore with memory and the next read of the witness.
-    #[arg(long)]
-    pub cuts_power_before_read: bool,
     /// Put this bug into the Rules.
     #[arg(long)]
     pub mutant: Option<Mutant>,
@@ -63,6 +62,8 @@ struct Machine {
 pub struct State {
     machine: Machine,
     witness: u8,
+    /// The choices of that many votes.
+    digest: u8,
     snapshot: Option<Machine>,
     was_restored: bool,
     is_convicted: bool,
@@ -99,14 +100,21 @@ impl Scenario {
 
     /// Boots from the disk of `machine`.
     fn start(&self, state: &mut State, Machine { choices, flushed, .. }: Machine) {
-        let (on_disk, witness) = (((1_u16 << flushed) - 1) as u8, state.witness);
+        let (on_disk, witness) = (first(flushed), state.witness);
         let (choices, signed, told, written) = (choices & on_disk, flushed, witness, witness);
         state.machine = Machine { choices, signed, flushed, told, written, cleared: 0 };
         let excused = u8::from(self.mutant == Some(Mutant::ExcusesLastRecord));
-        state.is_convicted = witness > flushed + excused;
+        let differs = (choices ^ state.digest) & first(witness.min(flushed)) != 0;
+        state.is_convicted =
+            witness > flushed + excused || (differs && self.mutant != Some(Mutant::OnlyCounts));
         let lacks_a_vote = (state.sent[0] | state.sent[1]) & !on_disk != 0;
         state.has_started_without_a_vote |= lacks_a_vote && !state.is_convicted;
     }
+}
+
+/// A bit for each of the first `votes`.
+fn first(votes: u8) -> u8 {
+    ((1_u16 << votes) - 1) as u8
 }
 
 impl Model for Scenario {
@@ -131,9 +139,6 @@ impl Model for Scenario {
         steps.extend((flushed + 1..=signed).map(|up_to| Step::Flush { up_to }));
         steps.extend((0..may_leave).map(|vote| Step::Send { vote }));
         steps.extend([Step::Tell, Step::WriteWitness]);
-        if state.machine.written < state.witness && !self.cuts_power_before_read {
-            return;
-        }
         steps.push(Step::CutPower);
         match state.snapshot {
             None => steps.push(Step::TakeSnapshot),
@@ -161,6 +166,7 @@ impl Model for Scenario {
                 } else {
                     (state.witness, machine.written, machine.cleared) =
                         (machine.told, machine.told, machine.told);
+                    state.digest = machine.choices & first(machine.told);
                 }
             }
             Step::Send { vote } => {

@@ -173,19 +173,12 @@ mod flushes {
     use clap::ValueEnum;
     use septet_model::flushes::*;
 
-    const SMALL: Scenario = Scenario { votes: 3, cuts_power_before_read: false, mutant: None };
+    const SMALL: Scenario = Scenario { votes: 3, mutant: None };
 
     #[test]
     fn no_power_cut_and_no_restore_makes_a_site_vote_twice() {
         let outcome = SMALL.search(2);
         assert_eq!((outcome.broken, &outcome.reached[..]), (None, &[FOUND_OUT, GROUP_COMMIT][..]));
-    }
-
-    /// The witness knows how many votes the journal has, and not which.
-    #[test]
-    #[should_panic(expected = "it sends no two votes that conflict is broken")]
-    fn known_bug_784_nor_a_power_cut_just_after_a_restore_with_memory() {
-        assert_eq!(Scenario { cuts_power_before_read: true, ..SMALL }.search(1).broken, None);
     }
 
     #[test]

@@ -165,8 +165,16 @@ fn serve() -> Result<()> {
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let mut line = String::new();
     io::stdin().read_line(&mut line).context("cannot hear the warden")?;
-    let MirrorHandout { config, genesis, key, roster, has_missed_a_pause, inheritance, bequest } =
-        serde_json::from_str(&line).context("a mirror must be started by `septet mirror run`")?;
+    let MirrorHandout {
+        config,
+        genesis,
+        key,
+        roster,
+        has_missed_a_pause,
+        booted_ms,
+        inheritance,
+        bequest,
+    } = serde_json::from_str(&line).context("a mirror must be started by `septet mirror run`")?;
     let adopt = |pipe: Option<i32>| pipe.map(|it| septet_server::adopt(it).map(File::from));
     let (inheritance, bequest) = (adopt(inheritance).transpose()?, adopt(bequest).transpose()?);
 
@@ -180,6 +188,7 @@ fn serve() -> Result<()> {
     let (cluster, uptime) = (Arc::new(Cluster::new(genesis)?), Arc::new(septet_server::uptime));
     let node = Node::new(cluster, config.site, uptime, Arc::new(SystemTime::now))?;
     let mut mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
+    mirror.booted_ms = booted_ms;
     mirror.node.clock_way.get_or_init(|| way);
     clock.start(&mirror.exposed).context("cannot start the outside clock")?;
     if has_missed_a_pause {

@@ -60,6 +60,9 @@ pub struct Options {
     /// The site names a witness, which has shown no record of this incarnation
     #[arg(long)]
     pub unwitnessed: bool,
+    /// It was given one when the site joined
+    #[arg(long)]
+    pub witness_lost: bool,
     /// No record of this incarnation has been written to the site's witness yet
     #[arg(long)]
     pub witness_unwritten: bool,
@@ -156,6 +159,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         witness: Recalled {
             watermark: options.watermark.as_deref().map(parse_watermark).transpose()?,
             is_unknown: options.unwitnessed,
+            is_lost: options.witness_lost,
             is_unwritten: options.witness_unwritten,
             is_waived: options.witness_waived,
         },

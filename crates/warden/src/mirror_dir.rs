@@ -71,6 +71,9 @@ pub struct MirrorHandout {
     /// An earlier process has reported that.
     #[serde(default)]
     pub has_missed_a_pause: bool,
+    /// The latest that the machine's boot has been dated while the warden ran.
+    #[serde(default)]
+    pub booted_ms: u64,
     /// The descriptor of the pipe from its predecessor, if it has one.
     pub inheritance: Option<i32>,
     /// That of the pipe to its successor.
@@ -142,6 +145,7 @@ impl MirrorFolder {
             key: key.with_context(|| format!("{} is damaged", self.key_file().display()))?,
             roster: std::fs::read(self.roster_file()).unwrap_or_default(),
             has_missed_a_pause: self.missed_pause(&Notes::default()).read().may_be_present(),
+            booted_ms: 0,
             inheritance: None,
             bequest: None,
         })

@@ -216,6 +216,11 @@ impl Folder {
         self.note("witness-volume")
     }
 
+    /// While this is present, the founding incarnation does not vote beside a witness that does not know it.
+    pub(crate) fn founder_witnessed(&self) -> Note {
+        self.note("founder-witnessed")
+    }
+
     /// Whether a folder of a forked history is still here, though a successor has taken over without it.
     pub fn keeps_lost_history(&self) -> bool {
         let oldest = self.data_numbers().unwrap_or_default().first().copied();

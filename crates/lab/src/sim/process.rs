@@ -170,6 +170,7 @@ impl Process {
         confirmation.into_iter().for_each(|confirmation| replica.confirm_date(confirmation));
         let watermark = record.watermark(incarnation.number);
         replica.expect_witness(septet_replica::Recalled {
+            is_lost: false,
             watermark: watermark.cloned(),
             is_unknown: witness.lacks(incarnation.number),
             is_unwritten: witness.has_yet_to_write(incarnation.number),

@@ -259,6 +259,28 @@ fn an_identity_counts_only_while_a_recent_seal_or_the_site_key_vouches_for_it() 
     });
 }
 
+/// K34. The thief sets the mirror's date too, and the mirror's process is replaced meanwhile.
+#[test]
+fn a_date_that_is_held_back_keeps_no_seal_recent() {
+    with_site(1, async |site| {
+        let sealed_ms = site.log.time_ms;
+        let start = async || {
+            let date = move || SystemTime::UNIX_EPOCH + Duration::from_millis(sealed_ms);
+            let node = node_with_date(&site.ctx, &site.feed.node.cluster, date);
+            let mut mirror = Mirror::new(node, &key(1), address());
+            mirror.booted_ms = sealed_ms;
+            site.run(mirror).await
+        };
+        let first = start().await;
+        assert!(first.serves());
+        site.pass(305, None).await;
+        let second = start().await;
+        assert!(!first.serves() && !second.serves(), "an old identity speaks for the site");
+        site.pass(3, Some(1)).await;
+        assert!(second.serves());
+    });
+}
+
 /// Bug 758. The thief keeps only the successor from the mirror.
 #[test]
 fn new_seals_do_not_prolong_an_identity_that_they_have_replaced() {

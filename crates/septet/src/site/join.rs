@@ -3,7 +3,7 @@
 use super::init::FIRST_INCARNATION;
 use crate::{founding_bundle::FoundingFiles, genesis, import, process::say};
 use anyhow::{Context, Result, ensure};
-use septet_ledger::{Genesis, SiteCard};
+use septet_ledger::{Cluster, Genesis, SiteCard};
 use septet_warden::{Config, Folder, files, witness::WitnessFile};
 use septet_zone::Trie;
 use std::{
@@ -142,5 +142,7 @@ pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> 
     septet_warden::check_routes(config.id, &Vec::from_iter(&genesis.sites))?;
     let _owner = files::AsOwner::of(folder.path())?;
     septet_replica::process::prepare(&folder.data_dir(), folder.incarnation()?, tries)?;
+    let witness = WitnessFile::of(folder, &config, &Cluster::new(genesis.clone())?)?;
+    witness.map_or(Ok(()), |it| it.admit_founder(folder))?;
     files::write_json(&folder.genesis_file(), genesis)
 }

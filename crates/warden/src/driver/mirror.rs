@@ -30,7 +30,7 @@ use std::{
     os::fd::{AsRawFd, OwnedFd},
     sync::{Arc, mpsc},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 use tracing::{info, warn};
 
@@ -176,6 +176,9 @@ impl Warden {
             predecessor.release.take().map(OwnedFd::from)
         });
         let (for_successor, bequest) = io::pipe()?;
+        let booted =
+            UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(septet_server::uptime());
+        self.handout.booted_ms = self.handout.booted_ms.max(booted.as_millis() as u64);
         let handout = MirrorHandout {
             inheritance: inheritance.as_ref().map(AsRawFd::as_raw_fd),
             bequest: Some(bequest.as_raw_fd()),

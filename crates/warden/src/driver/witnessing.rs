@@ -1,7 +1,10 @@
 //! What the warden does as its replicas' [witness](crate::witness).
 
 use super::Warden;
-use crate::{machine::Event, witness::Record};
+use crate::{
+    machine::Event,
+    witness::{FOUNDER, Record},
+};
 use anyhow::{Result, ensure};
 use septet_ledger::{DiskState, Problem, ProblemKind, handover::Order};
 use std::process::Command;
@@ -34,8 +37,12 @@ impl Warden {
         let watermark = record.watermark(number).map(borsh::to_vec).transpose()?;
         command.args(height.map(|height| format!("--witnessed-height={height}")));
         command.args(watermark.map(|it| format!("--watermark={}", hex::encode(it))));
-        command
-            .args((self.witness.is_on_disk() && !record.knows(number)).then_some("--unwitnessed"));
+        let is_unknown = self.witness.is_on_disk() && !record.knows(number);
+        let is_lost = is_unknown
+            && number == FOUNDER
+            && self.folder.founder_witnessed().read().may_be_present();
+        command.args(is_unknown.then_some("--unwitnessed"));
+        command.args(is_lost.then_some("--witness-lost"));
         command.args(self.witness.has_yet_to_write(number).then_some("--witness-unwritten"));
         command.args((self.waived == Some(number)).then_some("--witness-waived"));
         Ok(())

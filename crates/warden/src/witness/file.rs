@@ -71,6 +71,16 @@ impl WitnessFile {
         })
     }
 
+    /// For a site that joins a founding. Rule: its first start needs this record, which no image of its disk
+    /// holds. Images from before that start could otherwise begin the cluster again, beside empty volumes.
+    pub fn admit_founder(&self, folder: &Folder) -> Result<()> {
+        if self.place.is_trial {
+            return Ok(());
+        }
+        self.adopt(folder)?;
+        folder.founder_witnessed().try_write("")
+    }
+
     /// For programs other than `septet`, which cannot start its helper.
     pub fn in_this_process(self) -> Self {
         Self { is_in_this_process: true, ..self }

@@ -28,6 +28,7 @@ mod writer;
 
 pub use file::WitnessFile;
 pub use helper::run_helper;
+pub(crate) use record::FOUNDER;
 pub use record::Record;
 
 use anyhow::Result;

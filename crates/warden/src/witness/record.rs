@@ -12,7 +12,7 @@ const MAX_WATERMARKS: usize = 6;
 /// A replica that is being ended makes fewer files of votes.
 const FILES_OUT_OF_REACH: u64 = 1_000;
 /// The incarnation that the genesis names.
-const FOUNDER: u64 = 1;
+pub(crate) const FOUNDER: u64 = 1;
 
 /// How far each incarnation of one site has come.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]

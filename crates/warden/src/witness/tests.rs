@@ -98,7 +98,7 @@ fn write_two_files(file: &WitnessFile, first: &Record, second: &Record) {
 /// `record` after a vote in `view`, which leaves so many `records` in the journal.
 pub(super) fn with_vote(record: &Record, view: u64, records: u64) -> Record {
     let (mut record, mut watermark) = (record.clone(), report_of(record, (0, view)).unwrap());
-    watermark.last_vote.records = records;
+    watermark.last_vote.records = records as u32;
     record.note(1, watermark);
     record
 }
@@ -108,11 +108,11 @@ pub(super) fn with_vote(record: &Record, view: u64, records: u64) -> Record {
 fn voter(witness: &Witness, file: &WitnessFile) -> (impl Fn(u64) + use<>, Receiver<(Order, u64)>) {
     let ((hear, record), (sender, orders)) = (witness.listener(1), channel());
     let file = file.clone();
-    let on_disk = move || file.recall().watermark(1).unwrap().last_vote.records;
+    let on_disk = move || file.recall().watermark(1).unwrap().last_vote.records.into();
     witness.keep_telling(1, move |order| drop(sender.send((order.clone(), on_disk()))));
     let vote = move |number| {
         let mut watermark = record.watermark(1).unwrap().clone();
-        watermark.last_vote.records = number;
+        watermark.last_vote.records = number as u32;
         hear(number, Some(watermark));
     };
     (vote, orders)

@@ -50,6 +50,8 @@ pub struct Recalled {
     pub watermark: Option<Watermark>,
     /// The site names a witness on disk, which has shown no record of this incarnation.
     pub is_unknown: bool,
+    /// The same, although one was written when the site joined.
+    pub is_lost: bool,
     /// Only the warden's memory has a record of it so far, if anything has.
     pub is_unwritten: bool,
     /// An earlier run was told to [confirm its disk](VoteGate::confirm_disk), and has had no lease since.
@@ -65,7 +67,7 @@ enum Known {
     NotYet,
     /// Only its warden remembers one, which is written before the first vote.
     InMemory,
-    /// It has none, though the disk has votes.
+    /// It has none, though it had one or the disk has votes.
     Never,
 }
 
@@ -214,9 +216,10 @@ impl Witnessed {
 impl VoteGate {
     /// Tells it, before it runs, what its warden has `recalled`, and that that answers each [`Report::Vote`].
     pub fn expect_witness(&self, recalled: Recalled) {
-        let Recalled { watermark, is_unknown, is_unwritten, is_waived } = recalled;
+        let Recalled { watermark, is_unknown, is_lost, is_unwritten, is_waived } = recalled;
         watermark.into_iter().for_each(|it| self.note_watermark(it));
         self.witnessed.known.set(match (is_unknown, is_unwritten) {
+            (true, _) if is_lost && !is_waived => Known::Never,
             (true, _) => Known::NotYet,
             (false, true) => Known::InMemory,
             (false, false) => Known::Yes,
@@ -375,7 +378,9 @@ impl VoteGate {
         let (epoch, stored_epoch) = (watermark.round.0, self.chain.stored_epoch());
         let ends_of = async |epoch| match epoch < stored_epoch {
             true => Ok(Default::default()),
-            false => StoredVotes::read(ctx, epoch).await.map(|it| (it.last_view(), it.end())),
+            false => StoredVotes::read(ctx, epoch)
+                .await
+                .map(|it| (it.last_view(), it.end_for(&watermark.last_vote))),
         };
         let (last_view, mut end) = ends_of(epoch).await?;
         if watermark.last_vote.epoch != epoch {
@@ -505,7 +510,7 @@ mod tests {
     fn each_vote_is_reported_at_once_and_again_until_the_witness_has_it() {
         with_reports(Mark::default(), async |ctx, gate, last_report| {
             for number in 1..=3 {
-                let place = JournalPlace { epoch: 0, file: 0, records: number };
+                let place = JournalPlace { records: number as u32, ..Default::default() };
                 gate.note_journaled((0, 9));
                 let mut vote = Box::pin(gate.wait_for_witness(place));
                 for pause_ms in [5, 100, 60_000] {
@@ -583,6 +588,19 @@ mod tests {
         assert!(known.now_or_never().is_some());
     }
 
+    /// K1. An image from before the first start has no votes, and may be of any age.
+    #[test]
+    fn a_founder_whose_witness_has_lost_its_first_record_votes_only_on_its_administrators_word() {
+        let crate::Replica { gate, .. } = crate::Replica::for_test(0);
+        gate.expect_witness(Recalled { is_unknown: true, is_lost: true, ..Recalled::default() });
+        let mut known = Box::pin(gate.known_to_witness());
+        gate.send_vote(1);
+        assert!((&mut known).now_or_never().is_none());
+        assert_eq!(gate.witness_objection(), Some(CannotVote::WitnessEmpty));
+        gate.confirm_disk();
+        assert!(known.now_or_never().is_some());
+    }
+
     #[test]
     fn a_new_witness_hears_of_the_votes_of_earlier_runs() {
         with_reports(Mark { epoch: 0, view: 9, height: 0 }, async |ctx, _, last_report| {
@@ -594,7 +612,7 @@ mod tests {
     #[test]
     fn a_vote_that_is_flushed_after_the_end_of_the_log_is_neither_sent_nor_witnessed() {
         with_reports(Mark::default(), async |ctx, gate, last| {
-            let place = |records| JournalPlace { epoch: 0, file: 1, records };
+            let place = |records| JournalPlace { file: 1, records, ..Default::default() };
             gate.note_journaled((0, 19));
             assert!(gate.wait_for_witness(place(5)).now_or_never().is_none());
             assert_eq!(gate.end_votes(), ((0, 19), place(5)));

@@ -57,7 +57,6 @@ impl<S: Storage> Drop for Files<S> {
 /// The file that takes records, and when it is replaced.
 struct OpenFile<B> {
     writer: Writer<B>,
-    records: u64,
     limit_bytes: u64,
     expires_at: Option<SystemTime>,
 }
@@ -102,9 +101,9 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         self.storage.current()
     }
 
-    /// The number of the open file, and how many records it has.
-    pub fn end(&self) -> (u64, u64) {
-        self.open.as_ref().map_or((0, 0), |file| (file.writer.number, file.records))
+    /// The number of the open file.
+    pub fn number(&self) -> u64 {
+        self.open.as_ref().map_or(0, |file| file.writer.number)
     }
 
     /// Adds `record` to the open file, and flushes it.
@@ -114,7 +113,6 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         };
         let began = self.now();
         file.writer.append([record]).await?;
-        file.records += 1;
         let now = self.now();
         self.flush_time = now.duration_since(began).unwrap_or_default();
         self.chores.lock().active_at = now;
@@ -152,7 +150,7 @@ impl<S: Storage + Clock + Spawner> Files<S> {
         let limit_bytes = writer.size + writer.size.max(self.file_bytes);
         let expires_at =
             (writer.size <= MAX_AGING_BYTES).then(|| self.storage.current() + FILE_AGE);
-        self.open = Some(OpenFile { writer, records: 1, limit_bytes, expires_at });
+        self.open = Some(OpenFile { writer, limit_bytes, expires_at });
         Ok(())
     }
 

@@ -89,7 +89,9 @@ pub struct StoredVotes {
     folder: String,
     contents: Contents,
     file_numbers: Vec<u64>,
-    end: JournalPlace,
+    epoch: u64,
+    /// Where each sound record is.
+    places: Vec<JournalPlace>,
     /// The name of a file that is damaged, or else of one that is torn.
     flawed: Option<(String, Flaw)>,
 }
@@ -97,19 +99,20 @@ pub struct StoredVotes {
 impl StoredVotes {
     /// Reads all that is sound, and changes nothing.
     pub async fn read(storage: &impl Storage, epoch: u64) -> anyhow::Result<Self> {
-        let (contents, file_numbers, flawed) = Default::default();
-        let end = JournalPlace { epoch, ..Default::default() };
-        let mut stored = Self { folder: journal_of(epoch), contents, file_numbers, end, flawed };
+        let (contents, file_numbers, places, flawed) = Default::default();
+        let mut stored =
+            Self { folder: journal_of(epoch), contents, file_numbers, epoch, places, flawed };
         for mut file in Reader::own_files(storage, &stored.folder).await? {
-            let mut end = JournalPlace { epoch, file: file.number.unwrap_or(0), records: 0 };
+            let mut end =
+                JournalPlace { epoch, file: file.number.unwrap_or(0), ..Default::default() };
             while let Some(records) = file.read(FROM_DISK).await? {
                 for (_, bytes) in records {
                     let Record { oldest_view, sections } =
                         borsh::from_slice(&bytes).map_err(|_| damage_to(&file.name))?;
                     stored.contents.extend(sections);
                     stored.contents = stored.contents.split_off(&oldest_view);
-                    end.records += 1;
-                    stored.end = end;
+                    end = after(end, &bytes);
+                    stored.places.push(end);
                 }
             }
             stored.file_numbers.extend(file.number);
@@ -132,7 +135,15 @@ impl StoredVotes {
 
     /// Where its last sound record is.
     pub fn end(&self) -> JournalPlace {
-        self.end
+        self.places
+            .last()
+            .copied()
+            .unwrap_or(JournalPlace { epoch: self.epoch, ..Default::default() })
+    }
+
+    /// How far it reaches for a witness that names `place`: only to there, if it has come by other records.
+    pub fn end_for(&self, place: &JournalPlace) -> JournalPlace {
+        self.places.iter().copied().find(|it| place.conflicts_with(it)).unwrap_or(self.end())
     }
 
     /// What to report if votes are known to be missing, and a file has bytes that are no record.
@@ -161,6 +172,13 @@ impl StoredVotes {
         }
         Ok(entries)
     }
+}
+
+/// The place of a `record` that follows `last` in its file.
+fn after(last: JournalPlace, record: &[u8]) -> JournalPlace {
+    let hash = blake3::Hasher::new().update(&last.digest.to_le_bytes()).update(record).finalize();
+    let digest = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+    JournalPlace { records: last.records + 1, digest: digest.max(1), ..last }
 }
 
 fn damage_to(file: &str) -> anyhow::Error {
@@ -220,7 +238,8 @@ struct Flushes {
 impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Continues after `stored`, in files that grow by about `file_bytes`. It has written nothing yet.
     fn new(storage: S, stored: StoredVotes, file_bytes: u64, keeper: Arc<dyn Keeper>) -> Self {
-        let StoredVotes { folder, contents, file_numbers, end: opened_at, .. } = stored;
+        let opened_at = stored.end();
+        let StoredVotes { folder, contents, file_numbers, .. } = stored;
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
         let flushes = Watched::new(Flushes { whole: contents.clone(), ..Flushes::default() });
         let (contents, unsent) = (Mutex::new(contents), Unsent::default());
@@ -309,12 +328,18 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             (Record { oldest_view, sections }, last_view, it.begun)
         });
         self.keeper.note_flush_begins();
-        match is_spent {
-            true => files.begin(&encode(&record)).await?,
-            false => files.append(&encode(&record)).await?,
-        }
-        let (file, records) = files.end();
-        let end = JournalPlace { file, records, ..self.opened_at };
+        let bytes = encode(&record);
+        let last = match is_spent {
+            true => {
+                files.begin(&bytes).await?;
+                JournalPlace { file: files.number(), records: 0, digest: 0, ..self.opened_at }
+            }
+            false => {
+                files.append(&bytes).await?;
+                self.flushes.with(|it| it.end)
+            }
+        };
+        let end = after(last, &bytes);
         self.flushes.with(|it| {
             (it.ended, it.end) = (number, end);
             it.on_disk.extend(record.sections);
