@@ -870,5 +870,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H16, continued](bug-h16-local-ipv6-route.md): an address in a local IPv6 route passed as a timekeeper.
 - [A bug without a number](bug-queued-glue-is-denied.md): plain hosts were denied behind the queue of glue, even after a saved change.
 - [Bug 2037](bug-2037-restored-memory-beside-a-failing-witness.md): sites that are restored with their memory deny saved names while their witnesses are away.
+- [Bug 784](bug-784-as-many-other-votes.md): a restored machine passed with as many other votes as it had lost.
+- [Bug 2060](bug-2060-trial-by-listening-address.md): a site that listened on loopback passed for a trial.
+- [Bug 2061](bug-2061-images-from-before-the-first-start.md): images from before the first start began the cluster again.
+- [Bug 2062](bug-2062-room-and-roster-after-a-pause.md): after a pause, a site told an old room in a quota, and trusts its roster for too long.
+- [Bug 2063](bug-2063-mirror-whose-date-is-held-back.md): a thief could keep a mirror by holding its date back.
 - [Bug 2035](bug-2035-follow-agrees-with-a-stale-copy.md): `follow` agreed with its own stale copy, and then undid a release or a takedown.
 - [Bug 2036](bug-2036-retire-key-credits-a-stray-banner.md): `retire-key` credited a reply to the server of an earlier banner.

@@ -103,7 +103,9 @@ pub fn join_beyond_loopback(machine: &Machine, port: u16) -> String {
         site.succeed(&format!("{JOIN} --owners owners.txt"));
         machine.shell(&format!("mkdir -p c; cp -a {} c/site-{id}", site.path("site").display()));
     }
-    send(&sites[0], "genesis.json", machine, "genesis.json");
+    for name in ["genesis.json", "quill.zone", "owners.txt"] {
+        send(&sites[0], name, machine, name);
+    }
     format!("update --cluster cluster.json --key {key}")
 }
 

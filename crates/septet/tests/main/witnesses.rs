@@ -160,6 +160,36 @@ fn a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_
     assert!(!saves("fourth", "10s"));
 }
 
+/// Bug 2061. Sites 1 to 3 join with witnesses, and those of the first two are then replaced.
+#[test]
+fn an_image_from_before_the_first_start_founds_nothing_beside_an_empty_witness() {
+    if !is_in_own_network() {
+        return;
+    }
+    let machine = Machine::with_env("SEPTET_ALLOW_TMPFS", "1");
+    join_beyond_loopback(&machine, 5300);
+    machine.shell("mkdir w; mount -t tmpfs none w");
+    let files = "--genesis genesis.json --zone quill.zone --owners owners.txt";
+    for dir in ["site-1", "site-2", "site-3"] {
+        machine.shell(&format!("{}; rm c/{dir}/genesis.json", GIVE_WITNESS.replace("site-1", dir)));
+        machine.succeed(&format!("site join --dir c/{dir} {files}"));
+    }
+    machine.shell("rm w/site-[12]-*");
+    let wardens = [1, 2, 3].map(|it| machine.spawn(&format!("site run --dir c/site-{it}")));
+    let is_empty = |site| {
+        let status =
+            machine.shell(&format!("curl -s --noproxy '*' 127.0.7.{site}:5302/status || true"));
+        status.contains("witness-empty")
+    };
+    for site in [1, 2] {
+        wait_for("its objection", || is_empty(site).then_some(()));
+        machine.succeed(&format!("site confirm-disk {site} --dir c/site-{site}"));
+    }
+    run_far_site_until_founded(&machine);
+    drop(wardens);
+    machine.shell("umount -l w");
+}
+
 #[test]
 fn a_site_finds_its_witness_without_its_card_or_its_key_and_otherwise_names_the_card() {
     let (ports, machine) = (Ports::claim(), Machine::new());
