@@ -80,8 +80,8 @@ impl PassedSoa {
             |it: &SignedSerial| newest == SignedSerial::of(apex) || it.fits(apex, &trust.key);
         let passed = newest.filter(|it| it.is_valid_at(now_s) && fits(it));
         let is_high_enough = finding.proof.seal().claim.height >= floor;
-        let is_newer = (self.height.load(SeqCst) + 1..=finding.exposed_height)
-            .contains(&finding.serial_height);
+        let is_newer =
+            finding.is_withheld_serial_exposed && finding.serial_height > self.height.load(SeqCst);
         if (passed.is_none() || is_newer) && is_high_enough && self.is_floor_complete() {
             (finding.withholds_serial, finding.height) = (false, finding.serial_height);
             return None;

@@ -104,6 +104,8 @@ pub(super) struct Finding {
     pub marked: bool,
     /// It is a denial whose serial is in doubt.
     pub withholds_serial: bool,
+    /// It withholds that, and f+1 sites have exposed the proof's version, so an honest one has.
+    pub is_withheld_serial_exposed: bool,
     /// The version that the answer counts as.
     pub height: u64,
     /// The highest up to that which f+1 sites say they have exposed.
@@ -330,6 +332,7 @@ impl<'a> QuorumRead<'a> {
             proof,
             marked: true,
             withholds_serial,
+            is_withheld_serial_exposed: false,
             height,
             exposed_height: height,
             serial_height,
@@ -378,10 +381,13 @@ impl<'a> QuorumRead<'a> {
             _ if marked => serial_height,
             _ => height(&proof),
         };
+        let is_withheld_serial_exposed = withholds_serial
+            && self.count_exposed(&proof, roster, |source| source.any) >= self.threshold;
         Finding {
             proof,
             marked,
             withholds_serial,
+            is_withheld_serial_exposed,
             height,
             exposed_height: exposed.min(height),
             serial_height,

@@ -177,9 +177,9 @@ fn an_image_from_before_the_first_start_founds_nothing_beside_an_empty_witness()
     machine.shell("rm w/site-[12]-*");
     let wardens = [1, 2, 3].map(|it| machine.spawn(&format!("site run --dir c/site-{it}")));
     let is_empty = |site| {
-        let status =
-            machine.shell(&format!("curl -s --noproxy '*' 127.0.7.{site}:5302/status || true"));
-        status.contains("witness-empty")
+        let ask = r"printf 'GET /status HTTP/1.0\r\n\r\n' >&3; timeout 5 cat <&3";
+        let script = format!("(exec 3<>/dev/tcp/127.0.7.{site}/5302; {ask}) 2>&1 || true");
+        machine.shell(&script).contains("witness-empty")
     };
     for site in [1, 2] {
         wait_for("its objection", || is_empty(site).then_some(()));

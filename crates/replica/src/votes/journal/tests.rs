@@ -265,18 +265,21 @@ fn votes_that_wait_together_share_a_record_that_has_no_half_written_entry() {
 }
 
 /// Bugs 402 and 754: the view alone does not tell a disk from a snapshot that lacks a second vote.
+fn stored_after(views: &[u64]) -> StoredVotes {
+    deterministic::Runner::default().start(|disk| async move {
+        let sections = start(&disk).await.unwrap();
+        for view in views {
+            vote(&sections, *view, WriteOptions::SYNC).await;
+        }
+        disk.sleep(MOMENT).await;
+        drop(sections);
+        StoredVotes::read(&disk, 0).await.unwrap()
+    })
+}
+
 /// Bug 784. Two journals stand for one that is restored with its memory, and then gets other votes.
 #[test]
 fn a_journal_that_has_come_as_far_by_other_votes_lacks_those_that_its_witness_names() {
-    let stored_after = |views: &'static [u64]| {
-        deterministic::Runner::default().start(|disk| async move {
-            let sections = start(&disk).await.unwrap();
-            for view in views {
-                vote(&sections, *view, WriteOptions::SYNC).await;
-            }
-            StoredVotes::read(&disk, 0).await.unwrap()
-        })
-    };
     let witnessed = stored_after(&[9, 8, 9]).end();
     let lacks_votes = |views| witnessed.conflicts_with(&stored_after(views).end_for(&witnessed));
     assert!(!lacks_votes(&[9, 8, 9]) && !lacks_votes(&[9, 8, 9, 10]));
@@ -289,18 +292,8 @@ fn a_journal_that_has_come_as_far_by_other_votes_lacks_those_that_its_witness_na
 #[test]
 #[should_panic(expected = "it passes for the disk that the witness knows")]
 fn known_bug_784_nor_does_one_that_has_begun_its_next_file_by_then() {
-    let stored_after = |views: Vec<u64>| {
-        deterministic::Runner::default().start(|disk| async move {
-            let sections = start(&disk).await.unwrap();
-            for view in views {
-                vote(&sections, view, WriteOptions::SYNC).await;
-            }
-            disk.sleep(MOMENT).await;
-            StoredVotes::read(&disk, 0).await.unwrap()
-        })
-    };
-    let witnessed = stored_after(vec![9, 8]).end();
-    let end = stored_after(vec![9; 10]).end_for(&witnessed);
+    let witnessed = stored_after(&[9, 8]).end();
+    let end = stored_after(&[9; 10]).end_for(&witnessed);
     assert!(
         witnessed > end || witnessed.conflicts_with(&end),
         "it passes for the disk that the witness knows"
