@@ -15,6 +15,9 @@ use std::alloc::{GlobalAlloc, Layout};
 /// A larger block may lie in a page that nothing has touched, and reading it would cost a fault.
 const MAX_LINKED_BYTES: usize = 8 << 10;
 
+/// Enough for a branch of a trie, which is written whole as soon as it is taken.
+const MAX_PREFETCHED_BYTES: usize = 2 << 10;
+
 /// For `#[global_allocator]`.
 pub struct Allocator;
 
@@ -26,7 +29,7 @@ unsafe impl GlobalAlloc for Allocator {
         let block = unsafe { MiMalloc.alloc(layout) };
         if !block.is_null() && layout.size() <= MAX_LINKED_BYTES {
             // SAFETY: mimalloc has no block of less than a word.
-            unsafe { prefetch_next(block) };
+            unsafe { prefetch_next(block, layout.size().min(MAX_PREFETCHED_BYTES)) };
         }
         block
     }
@@ -50,7 +53,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
-/// Prefetches what the first word of a new `block` points to. To Rust that word is uninitialized, so only
+/// Prefetches so many `bytes` where the first word of a new `block` points. To Rust that word is uninitialized, so only
 /// assembly may read it. A prefetch never faults, so if mimalloc ever leaves something else there, only the gain is lost.
 ///
 /// # Safety
@@ -58,15 +61,20 @@ unsafe impl GlobalAlloc for Allocator {
 /// The word must be readable.
 #[inline]
 #[allow(unused_variables, reason = "other processors do without")]
-unsafe fn prefetch_next(block: *mut u8) {
-    // SAFETY: it reads that word, and changes only a register that is declared as overwritten.
+unsafe fn prefetch_next(block: *mut u8, bytes: usize) {
+    // SAFETY: it reads that word, and changes only registers that are declared as overwritten.
     #[cfg(target_arch = "x86_64")]
     unsafe {
         std::arch::asm!(
-            "mov {0}, [{0}]",
-            "prefetcht0 [{0}]",
-            inout(reg) block => _,
-            options(nostack, readonly, preserves_flags),
+            "mov {next}, [{next}]",
+            "2:",
+            "prefetcht0 [{next}]",
+            "add {next}, 64",
+            "sub {left}, 64",
+            "ja 2b",
+            next = inout(reg) block => _,
+            left = inout(reg) bytes => _,
+            options(nostack, readonly),
         );
     }
 }

@@ -42,7 +42,7 @@ const SIGNING_VERSIONS: usize = 3;
 /// A version is freed when so many newer ones are sealed, and it has left the cache.
 const KEPT_VERSIONS: usize = 8;
 /// As in a replica. `RAYON_NUM_THREADS=1` keeps all blocks on one thread.
-const MIN_SPREAD_UPDATES: usize = 512;
+const MIN_SPREAD_UPDATES: usize = 1_024;
 const STAGES: [&str; 6] = ["execute", "messages", "assemble", "rebase", "encode", "free"];
 
 /// Draws from `0..count` by Zipf's law.

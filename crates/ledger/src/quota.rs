@@ -145,17 +145,11 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner) -> Self {
-        let is_pooled =
-            owner != Owner::REGISTRY && books(&books::owner_key(QUOTAS, owner)).is_none();
+        let own = books(&books::owner_key(QUOTAS, owner)).map(books::decode);
+        let is_pooled = owner != Owner::REGISTRY && own.is_none();
+        let quota = own.unwrap_or_else(|| Quota::of(books, Owner::REGISTRY));
         let usage = Usage::of(books, owner);
-        Self {
-            owner,
-            quota: Quota::of(books, owner),
-            is_pooled,
-            usage,
-            written: usage,
-            gauge: None,
-        }
+        Self { owner, quota, is_pooled, usage, written: usage, gauge: None }
     }
 
     pub fn change(&mut self, pool: &mut Pool, change: impl FnOnce(&mut Usage)) {

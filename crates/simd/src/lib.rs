@@ -23,11 +23,13 @@ pub mod hash;
 mod key_tables;
 pub mod nonce;
 pub mod p256;
+mod prefetch;
 #[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
 mod single_step;
 mod table;
 
 pub use backend::{FixedBase, Points, Simd};
+pub use prefetch::prefetch;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use std::sync::LazyLock;

@@ -49,7 +49,16 @@ pub fn negative_ttl(soa_ttl: u32, soa_rdata: &[u8]) -> u32 {
 
 /// The rdata of an NSEC3 record. `link` is its next hash and its type bitmap.
 pub(crate) fn rdata(link: &[u8]) -> Vec<u8> {
-    [&PARAM_RDATA[..], &[size_of::<Key>() as u8], link].concat()
+    rdata_parts(link).concat()
+}
+
+/// The same, not yet joined.
+pub(crate) fn rdata_parts(link: &[u8]) -> [&[u8]; 2] {
+    const START: [u8; 6] = {
+        let [algorithm, flags, high, low, salt_bytes] = PARAM_RDATA;
+        [algorithm, flags, high, low, salt_bytes, size_of::<Key>() as u8]
+    };
+    [&START, link]
 }
 
 /// The type bitmap of RFC 5155 §3.2.1.

@@ -12,6 +12,7 @@ use crate::{
     index::Index,
     legacy,
 };
+use foldhash::fast::RandomState;
 use septet_zone::{Name, Owner, trie::Overlay};
 use std::collections::HashSet;
 
@@ -23,7 +24,7 @@ pub(crate) struct Recorder {
     index: Index,
     progress: Progress,
     entries: Vec<(NameKey, Vec<u8>)>,
-    names: HashSet<NameKey>,
+    names: HashSet<NameKey, RandomState>,
     has_idle_deletions: bool,
 }
 

@@ -14,14 +14,12 @@ use crate::{
     update::{Directory, Plan, Refusal, Request, Verified},
 };
 use bytes::Bytes;
+use foldhash::fast::RandomState;
 use septet_zone::{
     Draft, Name, Owner,
     trie::{Key, Overlay, PREFETCH_KEYS},
 };
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::atomic::AtomicU64,
-};
+use std::{collections::HashMap, sync::atomic::AtomicU64};
 
 /// What the books say of one registrar. It is read once for a block, in which only that registrar's
 /// own updates change any of it.
@@ -50,7 +48,7 @@ struct Run<'a> {
     is_frozen: bool,
     pool: Pool,
     /// Those of the senders, and of the owners whose names a back end has changed.
-    budgets: BTreeMap<Owner, Budget>,
+    budgets: Budgets,
     directory: Directory,
     results: Results,
 }
@@ -69,7 +67,9 @@ pub(super) struct Results {
 type Parsed = (Request, Option<Verified>);
 /// By the keys of their accounts. Each writes only its own entry in the books, so their order does not
 /// matter.
-type Senders = HashMap<Key, Option<Sender>>;
+type Senders = HashMap<Key, Option<Sender>, RandomState>;
+/// The same holds for these.
+type Budgets = HashMap<Owner, Budget, RandomState>;
 
 pub(super) fn run(
     origin: &Name,
@@ -91,8 +91,9 @@ pub(super) fn run(
     }
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
-    let (budgets, directory, results) = Default::default();
-    let outcomes = Outcomes::after(index);
+    let (directory, results) = Default::default();
+    let budgets = Budgets::with_capacity_and_hasher(parsed.len() / 2, RandomState::default());
+    let outcomes = Outcomes::after(index, parsed.len());
     let mut run = Run {
         zone,
         books,
@@ -106,7 +107,7 @@ pub(super) fn run(
         directory,
         results,
     };
-    let mut senders = Senders::new();
+    let mut senders = Senders::with_capacity_and_hasher(parsed.len() / 2, RandomState::default());
     for (request, _) in &parsed {
         senders.entry(*request.account_key()).or_insert_with(|| run.read_sender(request));
     }
@@ -282,6 +283,6 @@ impl Run<'_> {
     }
 }
 
-fn budget(budgets: &mut BTreeMap<Owner, Budget>, owner: Owner) -> &mut Budget {
+fn budget(budgets: &mut Budgets, owner: Owner) -> &mut Budget {
     budgets.get_mut(&owner).expect("it has been read")
 }

@@ -21,6 +21,7 @@ use crate::{
     update::Request,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::fast::RandomState;
 use septet_zone::{
     Owner, Validity,
     trie::{Key, Overlay},
@@ -112,12 +113,13 @@ fn find<'a>(
 pub(crate) struct Outcomes<'a> {
     index: &'a Index,
     /// By their expiries and ids.
-    new: HashMap<(u32, page::Id), Entry>,
+    new: HashMap<(u32, page::Id), Entry, RandomState>,
 }
 
 impl<'a> Outcomes<'a> {
-    pub fn after(index: &'a Index) -> Self {
-        Self { index, new: HashMap::new() }
+    /// With room for so many `updates`.
+    pub fn after(index: &'a Index, updates: usize) -> Self {
+        Self { index, new: HashMap::with_capacity_and_hasher(updates, RandomState::default()) }
     }
 
     /// Whether `request` has got an outcome in this block, or may have had one that is forgotten, given

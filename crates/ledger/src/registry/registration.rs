@@ -55,9 +55,15 @@ pub(crate) struct Write {
 
 /// A [`Write`] for which all has been done that no other can affect.
 pub(crate) enum Prepared {
-    /// The name is a delegation in the DNS or is free, both before and after.
+    /// It [is plain](is_plain).
     Delegation(Name, Replacement),
     Other(Write),
+}
+
+/// Whether a name is a delegation in the DNS or is free, both before and after a [`Write`]. `after` has its
+/// holds, and whether it has NS records.
+pub(crate) fn is_plain(was_undelegated: bool, after: Option<(Holds, bool)>) -> bool {
+    !was_undelegated && after.is_none_or(|(holds, has_ns)| has_ns && !holds.any())
 }
 
 impl Prepared {
@@ -71,18 +77,11 @@ impl Prepared {
 
 impl Write {
     pub fn apply(self, books: &mut Overlay, zone: &mut Draft) {
-        self.prepare(zone).apply(books, zone);
-    }
-
-    pub fn prepare(self, zone: &Draft) -> Prepared {
-        if self.was_undelegated
-            || self.after.as_ref().is_some_and(|it| it.holds.any() || !it.has_ns())
-        {
-            return Prepared::Other(self);
+        if !is_plain(self.was_undelegated, self.after.as_ref().map(|it| (it.holds, it.has_ns()))) {
+            return self.apply_outside_dns(books, zone);
         }
         let new = self.after.map(|it| Delegation { owner: it.owner, records: it.records });
-        let replacement = zone.prepare(&self.name, new);
-        Prepared::Delegation(self.name, replacement)
+        undelegated::set_delegation(books, zone, &self.name, new);
     }
 
     fn apply_outside_dns(self, books: &mut Overlay, zone: &mut Draft) {

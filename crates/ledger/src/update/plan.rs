@@ -15,8 +15,9 @@ use crate::{
     Level,
     chain::{Change, Note, What},
     legacy,
-    registry::registration::{Prepared, Registration, Write},
+    registry::registration::{Prepared, Registration, Write, is_plain},
 };
+use domain::base::iana::Rtype;
 use septet_zone::{
     Draft, Name, Owner,
     marks::{Holds, Marks},
@@ -97,14 +98,18 @@ impl Plan {
         self.redirections +=
             i64::from(!legacy::updates::overlooks_redirections(level) && edit.redirects());
         let name = to_name(cut);
-        let after = || Registration { owner, holds, records: edit.after.to_owned(&name) };
-        let write = Write {
-            after: (!edit.deletes()).then(after),
-            was_undelegated: edit.is_undelegated || marks.holds.any(),
-            name,
+        let note = note_of(edit, name.clone());
+        let after = (!edit.deletes()).then_some(&edit.after);
+        let was_undelegated = edit.is_undelegated || marks.holds.any();
+        let has_ns = |records: &Records| records.iter().any(|it| it.rtype == Rtype::NS);
+        let prepared = if is_plain(was_undelegated, after.map(|it| (holds, has_ns(it)))) {
+            let new = draft.prepare_sorted(name.clone(), after.map(|it| (owner, it.as_slice())));
+            Prepared::Delegation(name, new)
+        } else {
+            let after = after.map(|it| Registration { owner, holds, records: it.to_owned(&name) });
+            Prepared::Other(Write { name, after, was_undelegated })
         };
-        let note = note_of(edit, write.name.clone());
-        self.writes.push((write.prepare(draft), note));
+        self.writes.push((prepared, note));
     }
 
     fn grow(&mut self, owner: Owner, bytes: i64) {

@@ -7,20 +7,7 @@ use domain::base::iana::Rtype;
 use septet_zone::{Leaf, Name, rules::record_bytes};
 use std::ops::Range;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Record<'a> {
-    pub name: &'a [u8],
-    pub rtype: Rtype,
-    pub ttl: u32,
-    pub rdata: &'a [u8],
-}
-
-impl<'a> Record<'a> {
-    /// Records sort by the bytes of their names: DNS's own order is slow for deep ones.
-    pub fn key(&self) -> (&'a [u8], Rtype, &'a [u8]) {
-        (self.name, self.rtype, self.rdata)
-    }
-}
+pub(crate) use septet_zone::leaf::RecordView as Record;
 
 /// Sorted by [`Record::key`], with no key twice.
 #[derive(Clone, Default, PartialEq)]

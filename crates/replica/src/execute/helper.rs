@@ -25,9 +25,10 @@ pub struct Pool {
     threads: OnceLock<Option<rayon::ThreadPool>>,
 }
 
-/// Its entries are updates.
-pub static EXECUTING: Pool = Pool::new("execute", 512, 4);
-/// Its entries are updates and signatures.
+/// Its entries are updates. Sharing them takes half as much CPU again, so it begins where one thread would
+/// need about 20 ms.
+pub static EXECUTING: Pool = Pool::new("execute", 1_024, 4);
+/// Its entries are changed leaves, or else updates. No trie shares the work on fewer.
 pub static ASSEMBLING: Pool = Pool::new("assemble", 1_024, 4);
 /// In place of both for a cluster's first version, which reads and hashes the whole zone while all else
 /// waits. Its entries are the zone's.

@@ -49,7 +49,7 @@ const MAX_VERSIONS: usize = 128;
 const MAX_SIGNATURES: usize = 32_768;
 /// In the first signing: what eight cores sign during both rounds between continents.
 const MAX_FIRST_SIGNATURES: usize = 4 * MAX_SIGNATURES;
-const BATCH_AS_UPDATES: usize = 512;
+const BATCH_AS_UPDATES: usize = 1_024;
 
 /// The neighbouring stages.
 pub struct Stages<E> {
@@ -368,7 +368,8 @@ impl<E: Runtime> Pipeline<E> {
             let assemble = move || {
                 let unsealed = contained::run(|| {
                     hooks.assemble(&executed);
-                    let (pool, entries) = ASSEMBLING.after(&before, entries);
+                    let changes = executed.zone.leaf_count().max(executed.decided.len());
+                    let (pool, entries) = ASSEMBLING.after(&before, changes);
                     pool.spread(entries, || before.assemble(&executed, &signatures))
                 });
                 unsealed.ok_or(ExecutionFailed { height })

@@ -5,7 +5,8 @@
 //! section 2 of the BLAKE3 specification.
 
 use super::blake3_rounds::{BLOCK_BYTES, CHUNK_END, CHUNK_START, ROOT, compress, hash_block};
-use super::{from_register, load, load_at, load_half, to_register, to_words};
+use super::parts::Parts;
+use super::{load_half, to_hashes, to_register, to_words};
 use crate::hash::{Hash, LANES, Message, Mode};
 use crate::nonce::Block;
 use std::arch::x86_64::*;
@@ -20,15 +21,8 @@ vectorized! {
     /// Appends the hash of each message. None is longer than a chunk.
     pub fn keyed_each(mode: Mode, key: &[u8; 32], messages: &[Message], hashes: &mut Vec<Hash>) {
         for group in messages.chunks(LANES) {
-            let mut rows = [splat(0); LANES];
-            rows[..8].copy_from_slice(&hash_chunks(mode, key, group));
-            for row in &transpose(rows)[..group.len()] {
-                let mut hash = Hash::default();
-                for (bytes, number) in hash.as_chunks_mut().0.iter_mut().zip(from_register(*row)) {
-                    *bytes = number.to_le_bytes();
-                }
-                hashes.push(hash);
-            }
+            let pairs = transpose(hash_chunks(mode, key, group)).map(to_hashes);
+            hashes.extend_from_slice(&pairs.as_flattened()[..group.len()]);
         }
     }
 
@@ -43,20 +37,13 @@ vectorized! {
     }
 
     fn hash_chunks(mode: Mode, key: &[u8; 32], group: &[Message]) -> [Words; 8] {
-        let mut lengths = [0; LANES];
-        for (length, [head, tail]) in lengths.iter_mut().zip(group) {
-            *length = (head.len() + tail.len()) as u32;
-        }
+        let parts = Parts::of(group);
         let key = key.as_chunks().0;
         let mut chaining: [Words; 8] = std::array::from_fn(|at| splat(u32::from_le_bytes(key[at])));
-        let (mut left, block_bytes) = (words(lengths), splat(BLOCK_BYTES as u32));
+        let (mut left, block_bytes) = (parts.lengths(), splat(BLOCK_BYTES as u32));
         let (mut unfinished, mut index) = (u16::MAX, 0);
         while unfinished != 0 {
-            let mut blocks = [splat(0); LANES];
-            for (block, message) in blocks.iter_mut().zip(group) {
-                *block = block_of(message, index * BLOCK_BYTES);
-            }
-            let block = transpose(blocks);
+            let block = transpose(parts.blocks(index * BLOCK_BYTES));
             let is_last = _mm512_cmple_epi32_mask(left, block_bytes);
             let flags = splat(mode as u32 | if index == 0 { CHUNK_START } else { 0 });
             let flags = _mm512_mask_or_epi32(flags, is_last, flags, splat(CHUNK_END | ROOT));
@@ -70,25 +57,15 @@ vectorized! {
         chaining
     }
 
-    /// The bytes of a message from `start` on, and zeros after its end.
-    fn block_of([head, tail]: &Message, start: usize) -> Words {
-        let tail = tail.get(start.saturating_sub(head.len())..).unwrap_or_default();
-        let head = head.get(start..).unwrap_or_default();
-        match head.first_chunk() {
-            Some(whole) => load(whole),
-            None => load_at(load_at(splat(0), 0, head), head.len(), tail),
-        }
-    }
-
-    /// Four perfect shuffles of 256 words exchange their rows and columns.
-    fn transpose(mut rows: [Words; 16]) -> [Words; 16] {
+    /// Perfect shuffles of all their words turn so many `ROWS` into sixteen columns, one after another.
+    fn transpose<const ROWS: usize>(mut rows: [Words; ROWS]) -> [Words; ROWS] {
         let low = words([0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
         let high = _mm512_add_epi32(low, splat(8));
-        for _ in 0..4 {
+        for _ in 0..ROWS.ilog2() {
             let before = rows;
-            for at in 0..8 {
-                rows[2 * at] = _mm512_permutex2var_epi32(before[at], low, before[at + 8]);
-                rows[2 * at + 1] = _mm512_permutex2var_epi32(before[at], high, before[at + 8]);
+            for at in 0..ROWS / 2 {
+                rows[2 * at] = _mm512_permutex2var_epi32(before[at], low, before[at + ROWS / 2]);
+                rows[2 * at + 1] = _mm512_permutex2var_epi32(before[at], high, before[at + ROWS / 2]);
             }
         }
         rows
@@ -98,7 +75,7 @@ vectorized! {
         _mm512_set1_epi32(word.cast_signed())
     }
 
-    fn words(each: [u32; LANES]) -> Words {
+    pub fn words(each: [u32; LANES]) -> Words {
         to_register(std::array::from_fn(|at| u64::from(each[2 * at]) | u64::from(each[2 * at + 1]) << 32))
     }
 }

@@ -19,6 +19,7 @@ mod field;
 mod limbs;
 #[path = "../p256_lanes/mod.rs"]
 mod p256_lanes;
+mod parts;
 mod sha512;
 
 use crate::{LANES, challenge::Parts, hash};
@@ -44,6 +45,12 @@ fn to_register(lanes: [u64; LANES]) -> __m512i {
 
 #[inline]
 fn from_register(register: __m512i) -> [u64; LANES] {
+    // SAFETY: as above.
+    unsafe { std::mem::transmute(register) }
+}
+
+#[inline]
+fn to_hashes(register: __m512i) -> [hash::Hash; 2] {
     // SAFETY: as above.
     unsafe { std::mem::transmute(register) }
 }

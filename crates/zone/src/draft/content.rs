@@ -100,7 +100,8 @@ pub(super) fn changed_facts(
 pub(crate) fn records_in(value: &[u8]) -> Bytes {
     // A proof has only a part of a large leaf, and that part's flags must be worked out anew.
     if !Leaf::is_large(value) {
-        let mut bytes = Vec::from(edit::with_signatures(value, |_| None));
+        let mut bytes = Vec::with_capacity(value.len());
+        edit::put_with_signatures(&mut bytes, &Leaf::new(value), |_| None);
         edit::set_children(&mut bytes, 0);
         edit::set_next(&mut bytes, &Key::default());
         let soa = Leaf::new(&bytes).rrset(Rtype::SOA).and_then(|soa| soa.rdatas().next());

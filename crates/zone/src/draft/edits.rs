@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use super::content::{lower_case, node_with};
 use super::{Delegation, Draft};
-use crate::leaf::edit;
+use crate::leaf::{RecordView, edit, encode};
 use crate::names::suffixes;
 use crate::trie::{FastKey, Key, Reads, Watch};
-use crate::{Leaf, Name, Node};
+use crate::{Leaf, Name, Node, Owner};
 
 #[derive(Clone)]
 pub(super) struct Edit {
@@ -123,10 +123,20 @@ impl Draft {
     /// The costly half of [`Self::set_delegation`].
     pub fn prepare(&self, cut: &Name, delegation: Option<Delegation>) -> Replacement {
         let cut = lower_case(cut);
-        let key = self.key_of(cut.as_slice());
         let node = delegation.map(|new| node_with(cut.clone(), new.owner, new.records));
+        self.prepare_leaf(cut, node.as_ref().map(Node::to_vec))
+    }
+
+    /// The same for a lower-case `cut`, and for records that are in the order of [`RecordView::key`], with none twice.
+    pub fn prepare_sorted(&self, cut: Name, new: Option<(Owner, &[RecordView])>) -> Replacement {
+        let leaf = new.map(|(owner, records)| encode::delegation(cut.as_slice(), owner, records));
+        self.prepare_leaf(cut, leaf)
+    }
+
+    fn prepare_leaf(&self, cut: Name, leaf: Option<Vec<u8>>) -> Replacement {
+        let key = self.key_of(cut.as_slice());
         let old = self.finished.read(&key).map(Cow::into_owned);
-        Replacement { cut, key, edit: Edit::new(old, node.as_ref().map(Node::to_vec)) }
+        Replacement { cut, key, edit: Edit::new(old, leaf) }
     }
 
     /// The leaf that `replacement` would replace, and its own.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use super::edits::Edit;
+use super::slab::Slab;
 use crate::Leaf;
 use crate::leaf::edit::set_next;
 use crate::trie::{FastKey, Key, Overlay, PREFETCH_KEYS};
@@ -72,8 +73,12 @@ pub(super) fn mended(zone: &Overlay, edits: Vec<(FastKey, Edit)>) -> Vec<Change>
     let mut all = Vec::from_iter(edits.chain(neighbours.into_iter().flatten()));
     all.sort_by_key(|it| it.key);
     link(&mut all);
-    let freeze =
-        |Change { key, old, new }: Change<Vec<u8>>| Change { key, old, new: new.map(Bytes::from) };
+    let mut slab = Slab::default();
+    let freeze = |Change { key, old, new }: Change<Vec<u8>>| Change {
+        key,
+        old,
+        new: new.map(|it| slab.keep(&it)),
+    };
     all.into_iter().map(freeze).collect()
 }
 

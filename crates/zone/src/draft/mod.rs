@@ -13,6 +13,7 @@ mod edits;
 mod keys;
 mod legacy;
 mod links;
+mod slab;
 mod unsigned;
 
 use std::collections::{BTreeSet, HashSet};
@@ -366,7 +367,7 @@ impl Draft {
         leaves.extend(only_renewed.into_iter().flatten());
         leaves.sort_by_key(|it| it.key);
         let parts = in_parts(&leaves, |leaves| {
-            let mut part = Unsigned::new(validity);
+            let mut part = Unsigned::new(validity, leaves.len());
             for Change { key, old, new } in leaves {
                 part.touch(content::changed_facts(key.0, old.as_deref(), new.as_deref()));
                 let still_signed = old.as_deref().filter(|_| renewed.binary_search(key).is_err());

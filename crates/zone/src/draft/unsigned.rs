@@ -8,6 +8,7 @@ use domain::base::iana::Rtype;
 use rayon::prelude::*;
 
 use super::content::changed_facts;
+use super::slab::Slab;
 use crate::leaf::{Signatures, Signer, edit};
 use crate::trie::{Changes, Key, PREFETCH_KEYS, Trie};
 use crate::{Fact, KeyId, Leaf, Validity, key::name_key};
@@ -65,8 +66,8 @@ impl Unsigned {
     /// Unless there is one signature for each message.
     pub fn signed(&self, previous: &Trie, signatures: &[[u8; 64]]) -> Changes {
         assert_eq!(signatures.len(), self.messages.len(), "one signature for each message");
-        let sign = |waiting: &Waiting| {
-            let value = waiting.value.as_ref()?;
+        let sign = |waiting: &Waiting, out: &mut Vec<u8>, slab: &mut Slab| {
+            let leaf = Leaf::new(waiting.value.as_ref()?);
             let old = LazyCell::new(|| previous.read(&waiting.key));
             let old = || old.as_deref().map(Leaf::new);
             let signature =
@@ -75,17 +76,23 @@ impl Unsigned {
                     None if rtype == Rtype::NSEC3 => {
                         old()?.nsec3_signature().map(Signatures::owned)
                     }
-                    None if rtype == Rtype::NS && Leaf::new(value).is_delegation() => None,
+                    None if rtype == Rtype::NS && leaf.is_delegation() => None,
                     None => old()?.rrset(rtype)?.signature().map(Signatures::owned),
                 };
-            Some(edit::with_signatures(value, signature))
+            out.clear();
+            edit::put_with_signatures(out, &leaf, signature);
+            Some(slab.keep(out))
         };
         let prefetch = |group: &&[Waiting]| {
             previous.prefetch(&group.iter().map(|waiting| waiting.key).collect::<Vec<_>>());
         };
         let sign_all = |leaves: &[Waiting]| {
+            let count = leaves.len();
             let leaves = leaves.chunks(PREFETCH_KEYS).inspect(prefetch).flatten();
-            Vec::from_iter(leaves.map(|waiting| (waiting.key, sign(waiting))))
+            let (mut buffer, mut slab) = Default::default();
+            let mut signed = Vec::with_capacity(count);
+            signed.extend(leaves.map(|it| (it.key, sign(it, &mut buffer, &mut slab))));
+            signed
         };
         if self.leaves.len() < 4 * LEAVES_PER_TASK {
             return sign_all(&self.leaves).into_iter().collect();
@@ -112,9 +119,16 @@ impl Unsigned {
         Unsigned { keys: keys.to_vec(), ..self }
     }
 
-    pub(super) fn new(validity: Validity) -> Unsigned {
-        let (keys, leaves, messages, covered, touched) = Default::default();
-        Unsigned { validity, keys, leaves, messages, covered, touched }
+    /// With room for so many `leaves`.
+    pub(super) fn new(validity: Validity, leaves: usize) -> Unsigned {
+        Unsigned {
+            validity,
+            keys: Vec::new(),
+            leaves: Vec::with_capacity(leaves),
+            messages: Vec::with_capacity(leaves + leaves / 4),
+            covered: Vec::with_capacity(leaves + leaves / 4),
+            touched: Vec::new(),
+        }
     }
 
     /// One of all `parts`, of which there is at least one. They are in order, and are for one key.

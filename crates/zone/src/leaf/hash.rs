@@ -31,13 +31,23 @@ const OUTLINE: &[u8; 32] = b"septet trie format 2: an outline";
 const RRSET: &[u8; 32] = b"septet trie format 2: rrset hash";
 /// The unit of an outline's weight.
 const WEIGHT_BYTES: usize = 256;
-const USUAL_OUTLINE_BYTES: usize = 192;
+const USUAL_OUTLINE_BYTES: usize = 224;
 
 /// The hash of each leaf.
 pub(crate) fn each(salt: &Salt, leaves: &[(&Key, Leaf)]) -> Vec<Hash> {
-    let (bytes, places) = outlines(salt, leaves, &private(salt, leaves), |hosts| hosts.root());
-    let outlines = Vec::from_iter(places.into_iter().map(|place| [&bytes[place], &[]]));
-    let hashes = leaves.iter().zip(keyed_each(OUTLINE, &outlines));
+    let mut outlines = Outlines::with_capacity(leaves.len());
+    let mut privates = Vec::with_capacity(leaves.len());
+    let mut with_hosts = Vec::new();
+    for (key, leaf) in leaves {
+        let glue = outlines.push(leaf, |provable| with_hosts.push((*key, provable)));
+        privates.push((private_head(key, leaf), glue));
+    }
+    let privates = Vec::from_iter(privates.iter().map(|(head, glue)| [head, *glue]));
+    let roots = Hosts::of(salt, &with_hosts).roots();
+    outlines.fill(&keyed_each(&salt.0, &privates), &roots);
+
+    let messages = outlines.places.iter().map(|place| [&outlines.bytes[place.clone()], &[]]);
+    let hashes = leaves.iter().zip(keyed_each(OUTLINE, &Vec::from_iter(messages)));
     let heads = Vec::from_iter(hashes.map(|((key, _), outline)| head(key, &outline)));
     let messages = heads.iter().zip(leaves).map(|(head, (_, leaf))| [head, leaf.encoded_nsec3()]);
     keyed_each(LEAF, &Vec::<Message>::from_iter(messages))
@@ -65,51 +75,88 @@ fn head(key: &Key, outline: &Hash) -> [u8; 52] {
     head
 }
 
-/// The `private` hash of each leaf.
-pub(crate) fn private(salt: &Salt, leaves: &[(&Key, Leaf)]) -> Vec<Hash> {
-    let owners = Vec::from_iter(leaves.iter().map(|(key, leaf)| {
-        let mut head = [0; 25];
-        head[1..21].copy_from_slice(*key);
-        head[21..].copy_from_slice(&leaf.owner().0.to_be_bytes());
-        head
-    }));
-    let private = owners.iter().zip(leaves).map(|(head, (_, leaf))| [head, leaf.encoded_glue()]);
-    keyed_each(&salt.0, &Vec::<Message>::from_iter(private))
+fn private_head(key: &Key, leaf: &Leaf) -> [u8; 25] {
+    let mut head = [0; _];
+    head[1..21].copy_from_slice(key);
+    head[21..].copy_from_slice(&leaf.owner().0.to_be_bytes());
+    head
 }
 
-/// The outlines of `leaves` side by side, and the place of each. `root_of` is called for those with glue.
-pub(crate) fn outlines(
-    salt: &Salt,
-    leaves: &[(&Key, Leaf)],
-    private: &[Hash],
-    mut root_of: impl FnMut(Hosts) -> Hash,
-) -> (Vec<u8>, Vec<Range<usize>>) {
-    let mut rrsets = Vec::<Message>::with_capacity(2 * leaves.len());
-    rrsets.extend(leaves.iter().flat_map(|(_, it)| it.rrsets()).map(|it| [it.split().0, &[]]));
-    let mut rrsets = keyed_each(RRSET, &rrsets).into_iter();
+/// The `private` hash of a leaf.
+pub(crate) fn private(salt: &Salt, key: &Key, leaf: &Leaf) -> Hash {
+    keyed(&salt.0, [&private_head(key, leaf), leaf.encoded_glue()])
+}
 
-    let mut out = Vec::with_capacity(leaves.len() * USUAL_OUTLINE_BYTES);
-    let places = leaves.iter().zip(private).map(|((key, leaf), private)| {
-        let (start, glue, leaf) = (out.len(), leaf.encoded_glue(), leaf.provable());
-        out.extend([leaf.flags(), weight(leaf.bytes())]);
-        out.put_u32(leaf.children());
-        out.put_u8(leaf.name().len() as u8);
-        out.put_slice(leaf.name());
-        out.put_slice(private);
+/// The outline of a leaf. `root_of` is called with its provable part, if that has glue.
+pub(crate) fn outline<'a>(
+    leaf: &Leaf<'a>,
+    private: Hash,
+    root_of: impl FnOnce(Leaf<'a>) -> Hash,
+) -> Vec<u8> {
+    let (mut outlines, mut root) = (Outlines::with_capacity(1), None);
+    outlines.push(leaf, |provable| root = Some(root_of(provable)));
+    outlines.fill(&[private], root.as_slice());
+    outlines.bytes
+}
+
+/// Outlines side by side. They have gaps for their hashes at first, so that those can be made together.
+struct Outlines<'a> {
+    bytes: Vec<u8>,
+    places: Vec<Range<usize>>,
+    rrsets: Vec<Message<'a>>,
+    /// Where the `private` hashes go, those of the `rrsets`, and the roots of the hosts.
+    gaps: [Vec<usize>; 3],
+}
+
+impl<'a> Outlines<'a> {
+    fn with_capacity(leaves: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(leaves * USUAL_OUTLINE_BYTES),
+            places: Vec::with_capacity(leaves),
+            rrsets: Vec::with_capacity(2 * leaves),
+            gaps: [leaves, 2 * leaves, 0].map(Vec::with_capacity),
+        }
+    }
+
+    /// Gives the leaf's glue. If its provable part has any, it shows that part to `with_hosts`.
+    #[inline]
+    fn push(&mut self, leaf: &Leaf<'a>, with_hosts: impl FnOnce(Leaf<'a>)) -> &'a [u8] {
+        let Self { bytes: out, places, rrsets, gaps: [of_privates, of_rrsets, of_hosts] } = self;
+        let leave_gap = |out: &mut Vec<u8>, gaps: &mut Vec<usize>| {
+            gaps.push(out.len());
+            out.put_slice(&EMPTY_HASH);
+        };
+        let (start, provable) = (out.len(), Leaf::provable_part(leaf.bytes()));
+        let ([a, b, c, d], name) = (leaf.children().to_be_bytes(), leaf.name());
+        out.put_slice(&[leaf.flags(), weight(provable), a, b, c, d, name.len() as u8]);
+        out.put_slice(name);
+        leave_gap(out, of_privates);
         out.put_u16(leaf.rrset_count());
-        for (rrset, hash) in leaf.rrsets().zip(&mut rrsets) {
+        let glue = leaf.for_each_rrset(|rrset| {
+            let (bulk, numbers) = rrset.split();
+            rrsets.push([bulk, &[]]);
             out.put_slice(rrset.encoded_head());
-            out.put_slice(&hash);
-            out.put_slice(rrset.split().1);
+            leave_gap(out, of_rrsets);
+            if !numbers.is_empty() {
+                out.put_slice(numbers);
+            }
+        });
+        if provable.len() + glue.len() > leaf.bytes().len() {
+            with_hosts(Leaf::new(provable));
+            leave_gap(out, of_hosts);
         }
-        if !glue.is_empty() {
-            let root = root_of(Hosts::of(salt, key, &leaf));
-            out.put_slice(if root == EMPTY_HASH { &[] } else { &root });
+        places.push(start..out.len());
+        glue
+    }
+
+    fn fill(&mut self, privates: &[Hash], roots: &[Hash]) {
+        let rrsets = keyed_each(RRSET, &self.rrsets);
+        for (gaps, hashes) in self.gaps.iter().zip([privates, &rrsets, roots]) {
+            for (gap, hash) in gaps.iter().zip(hashes) {
+                self.bytes[*gap..][..hash.len()].copy_from_slice(hash);
+            }
         }
-        start..out.len()
-    });
-    let places = places.collect();
-    (out, places)
+    }
 }
 
 fn weight(provable: &[u8]) -> u8 {

@@ -25,14 +25,16 @@ const TAG_BITS: usize = 8 * size_of::<Hash>();
 
 type Blind = [u8; 16];
 
-/// The hosts of one leaf.
+/// The hosts of some leaves.
 pub(crate) struct Hosts {
-    /// In the order of their tags.
+    /// In the order of their leaves, and then of their tags.
     all: Vec<Host>,
     glue: Vec<u8>,
 }
 
 struct Host {
+    /// The index of its leaf.
+    leaf: usize,
     tag: Hash,
     blind: Blind,
     /// Its place in [`Hosts::glue`].
@@ -55,41 +57,49 @@ pub(crate) enum Shown {
 }
 
 impl Hosts {
-    pub fn of(salt: &Salt, key: &Key, leaf: &Leaf) -> Hosts {
-        let mut records = Vec::from_iter(leaf.glue().map(|it| (it.name, it.encoded)));
-        records.sort_by_key(|(host, _)| *host);
-        let (mut glue, mut names, mut places) = (Vec::new(), Vec::new(), Vec::new());
-        for of_host in records.chunk_by(|a, b| a.0 == b.0) {
-            let start = glue.len();
-            of_host.iter().for_each(|(_, record)| glue.extend_from_slice(record));
-            names.push([of_host[0].0, &[]]);
-            places.push(start..glue.len());
+    /// Each of the `leaves` has glue.
+    pub fn of(salt: &Salt, leaves: &[(&Key, Leaf)]) -> Hosts {
+        let (mut glue, mut records, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (key, leaf)) in leaves.iter().enumerate() {
+            records.clear();
+            records.extend(leaf.glue().map(|it| (it.name, it.encoded)));
+            records.sort_by_key(|(host, _)| *host);
+            let mut head = [1; 1 + size_of::<Key>()];
+            head[1..].copy_from_slice(*key);
+            for of_host in records.chunk_by(|a, b| a.0 == b.0) {
+                let start = glue.len();
+                of_host.iter().for_each(|(_, record)| glue.extend_from_slice(record));
+                hosts.push((index, head, of_host[0].0, start..glue.len()));
+            }
         }
-        let (tags, head) = (keyed_each(TAG, &names), [&[1][..], key].concat());
         let each = |key, messages: &mut dyn Iterator<Item = Message>| {
             keyed_each(key, &Vec::from_iter(messages))
         };
-        let blinds = each(&salt.0, &mut tags.iter().map(|tag| [&head[..], tag]));
+        let tags = each(TAG, &mut hosts.iter().map(|(_, _, name, _)| [*name, &[]]));
+        let blinds = each(&salt.0, &mut hosts.iter().zip(&tags).map(|(it, tag)| [&it.1[..], tag]));
+        let place = |at: usize| hosts[at].3.clone();
         let blind = |at: usize| -> &Blind { blinds[at].first_chunk().expect("it is shorter") };
         let indices = || 0..tags.len();
-        let hashes = each(GLUE, &mut indices().map(|at| [blind(at), &glue[places[at].clone()]]));
+        let hashes = each(GLUE, &mut indices().map(|at| [blind(at), &glue[place(at)]]));
         let entries = each(ENTRY, &mut indices().map(|at| [&tags[at][..], &hashes[at]]));
         let mut all = Vec::from_iter(indices().map(|at| Host {
+            leaf: hosts[at].0,
             tag: tags[at],
             blind: *blind(at),
-            place: places[at].clone(),
+            place: place(at),
             glue_hash: hashes[at],
             entry: entries[at],
         }));
-        all.sort_unstable_by_key(|host| host.tag);
+        all.sort_unstable_by_key(|host| (host.leaf, host.tag));
         Hosts { all, glue }
     }
 
-    pub fn root(&self) -> Hash {
-        hash_of(&self.all, 0)
+    /// That of each leaf's tree.
+    pub fn roots(&self) -> Vec<Hash> {
+        self.all.chunk_by(|a, b| a.leaf == b.leaf).map(|hosts| hash_of(hosts, 0)).collect()
     }
 
-    /// The part of the tree that tells the glue of the `wanted` hosts, and the root.
+    /// For one leaf: the part of the tree that tells the glue of the `wanted` hosts, and the root.
     pub fn show<'a>(&self, wanted: impl Iterator<Item = &'a [u8]>) -> (Vec<Shown>, Hash) {
         let (mut tags, mut out) = (Vec::from_iter(wanted.map(tag_of)), Vec::new());
         tags.sort_unstable();

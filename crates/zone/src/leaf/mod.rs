@@ -19,6 +19,7 @@
 //! [`Leaf::checked`] takes any bytes.
 
 pub(crate) mod edit;
+pub(crate) mod encode;
 pub(crate) mod hash;
 pub(crate) mod hosts;
 mod node;
@@ -102,6 +103,32 @@ pub struct Record {
     pub ttl: u32,
     /// Uncompressed and canonical (RFC 4034 §6.2), and at most 65,535 bytes.
     pub rdata: Bytes,
+}
+
+/// A [`Record`] that borrows its name, in wire form, and its data.
+#[derive(Clone, Copy, PartialEq)]
+#[allow(missing_docs, reason = "the fields are those of a record")]
+pub struct RecordView<'a> {
+    pub name: &'a [u8],
+    pub rtype: Rtype,
+    pub ttl: u32,
+    pub rdata: &'a [u8],
+}
+
+impl<'a> RecordView<'a> {
+    /// Views sort by the bytes of their names: DNS's own order is slow for deep ones.
+    #[inline]
+    pub fn key(&self) -> (&'a [u8], Rtype, &'a [u8]) {
+        (self.name, self.rtype, self.rdata)
+    }
+}
+
+impl Record {
+    /// It, borrowed.
+    pub fn view(&self) -> RecordView<'_> {
+        let Record { name, rtype, ttl, rdata } = self;
+        RecordView { name: name.as_slice(), rtype: *rtype, ttl: *ttl, rdata }
+    }
 }
 
 /// The Labels field of an RRSIG for this owner, given in wire form (RFC 4034 §3.1.3).

@@ -4,12 +4,11 @@ use bytes::{BufMut, Bytes};
 use domain::base::Rtype;
 use domain::base::iana::Class;
 
-use super::{
-    FLAG_DELEGATION, FLAG_LARGE, FLAG_SEAL, Leaf, Owner, Record, RrsetView, Signatures, label_count,
-};
+use super::encode::{self, Head};
+use super::{Leaf, Owner, Record, RrsetView, Signatures, label_count};
 use crate::key::{Validity, ZoneKey};
 use crate::trie::Key;
-use crate::{KeyId, Name, nsec3, proof};
+use crate::{KeyId, Name, nsec3};
 
 /// The content of a leaf. A node with no RRsets is an empty non-terminal, unless it is the seal's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,41 +97,13 @@ impl Node {
 
     /// As [`Node::encode`], with room to spare.
     pub(crate) fn to_vec(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(512);
-        let flag = |set: bool, flag: u8| if set { flag } else { 0 };
-        let is_large = self.is_large();
-        out.put_u8(
-            flag(self.is_delegation(), FLAG_DELEGATION)
-                | flag(self.is_seal, FLAG_SEAL)
-                | flag(is_large, FLAG_LARGE),
-        );
-        out.put_u32(self.owner.0);
-        out.put_u32(self.children);
-        put_name(&mut out, &self.name);
-        put_rdata(&mut out, &self.link());
-        put_signature(&mut out, &self.nsec3_signature);
-        out.put_u16(self.rrsets.len().try_into().expect("there are only so many types"));
-        for rrset in &self.rrsets {
-            out.put_u16(rrset.rtype.to_int());
-            out.put_u32(rrset.ttl);
-            put_signature(&mut out, &rrset.signature);
-            out.put_u32(rrset.rdatas.iter().map(|rdata| 2 + rdata.len() as u32).sum());
-            rrset.rdatas.iter().for_each(|rdata| put_rdata(&mut out, rdata));
-        }
-        let servers = self.rrset(Rtype::NS).map_or(&[][..], |ns| &ns.rdatas);
-        let is_early = |it: &&Record| !is_large || servers.contains(it.name.as_octets());
-        let late = self.glue.iter().filter(|record| !is_early(record));
-        for record in self.glue.iter().filter(is_early).chain(late) {
-            put_name(&mut out, &record.name);
-            out.put_u16(record.rtype.to_int());
-            out.put_u32(record.ttl);
-            put_rdata(&mut out, &record.rdata);
-        }
-        out
-    }
-
-    fn is_large(&self) -> bool {
-        !self.glue.is_empty() && proof::check_size(true, self.parts()).is_err()
+        let Self { owner, children, is_seal, next, .. } = *self;
+        let (name, nsec3_signature) = (self.name.as_slice(), self.nsec3_signature.as_ref());
+        let rrsets = self.rrsets.iter().map(|set| {
+            (set.rtype, set.ttl, set.signature.as_ref(), set.rdatas.iter().map(|it| &it[..]))
+        });
+        let head = Head { name, owner, children, is_seal, next, nsec3_signature };
+        encode::leaf(head, rrsets, self.glue.iter().map(Record::view))
     }
 
     /// The name, type and data of each record, glue included.
@@ -154,7 +125,7 @@ impl Node {
 
     /// Whether the name is a zone cut.
     pub fn is_delegation(&self) -> bool {
-        self.rrset(Rtype::NS).is_some() && self.rrset(Rtype::SOA).is_none()
+        encode::is_delegation(self.types())
     }
 
     /// Whether the zone signs this name's RRset of that type (RFC 4035 §2.2).
@@ -173,15 +144,13 @@ impl Node {
 
     /// This name's NSEC3 record, with the TTL from [`nsec3::negative_ttl`].
     pub fn nsec3(&self, ttl: u32) -> Rrset {
-        let (rdata, signature) = (nsec3::rdata(&self.link()), self.nsec3_signature);
+        let link = encode::link(&self.next, self.types(), self.is_seal);
+        let (rdata, signature) = (nsec3::rdata(&link), self.nsec3_signature);
         Rrset { rtype: Rtype::NSEC3, ttl, rdatas: vec![rdata.into()], signature }
     }
 
-    fn link(&self) -> Vec<u8> {
-        let types = self.rrsets.iter().map(|rrset| rrset.rtype);
-        let types = types.chain((self.is_seal && self.rrsets.is_empty()).then_some(Rtype::TXT));
-        let rrsig = types.clone().any(|rtype| self.signs(rtype)).then_some(Rtype::RRSIG);
-        [&self.next[..], nsec3::bitmap(types.chain(rrsig)).as_slice()].concat()
+    fn types(&self) -> impl Iterator<Item = Rtype> + Clone {
+        self.rrsets.iter().map(|rrset| rrset.rtype)
     }
 }
 
@@ -227,8 +196,11 @@ impl Signer {
         link: &[u8],
         validity: Validity,
     ) -> Vec<u8> {
-        let name = [&nsec3::label(key)[..], self.origin.as_slice()].concat();
-        self.message_of(&name, (Rtype::NSEC3, ttl), [&nsec3::rdata(link)[..]], validity)
+        let (label, origin) = (nsec3::label(key), self.origin.as_slice());
+        let labels = 1 + label_count(origin);
+        let mut out = validity.rrsig_prefix(Rtype::NSEC3, labels, ttl, self.key, &self.origin);
+        put_record(&mut out, [&label, origin], (Rtype::NSEC3, ttl), nsec3::rdata_parts(link));
+        out
     }
 
     fn message_of<'a>(
@@ -240,11 +212,7 @@ impl Signer {
     ) -> Vec<u8> {
         let mut out = validity.rrsig_prefix(rtype, label_count(name), ttl, self.key, &self.origin);
         for rdata in rdatas {
-            out.put_slice(name);
-            out.put_u16(rtype.to_int());
-            out.put_u16(Class::IN.to_int());
-            out.put_u32(ttl);
-            put_rdata(&mut out, rdata);
+            put_record(&mut out, [name], (rtype, ttl), [rdata]);
         }
         out
     }
@@ -263,16 +231,19 @@ impl Signer {
     }
 }
 
-fn put_name(out: &mut Vec<u8>, name: &Name) {
-    out.put_u8(name.len() as u8);
-    out.put_slice(name.as_slice());
-}
-
-pub(super) fn put_rdata(out: &mut Vec<u8>, rdata: &[u8]) {
-    out.put_u16(rdata.len().try_into().expect("rdata has at most 65,535 bytes"));
-    out.put_slice(rdata);
-}
-
-pub(super) fn put_signature(out: &mut Vec<u8>, signature: &Option<Signatures>) {
-    out.put_slice(signature.as_ref().map_or(&[0], Signatures::encoded));
+/// Appends a record in canonical form, whose name and data may come in parts.
+#[inline]
+fn put_record<const PARTS: usize>(
+    out: &mut Vec<u8>,
+    name: [&[u8]; PARTS],
+    (rtype, ttl): (Rtype, u32),
+    rdata: [&[u8]; PARTS],
+) {
+    name.iter().for_each(|part| out.put_slice(part));
+    out.put_u16(rtype.to_int());
+    out.put_u16(Class::IN.to_int());
+    out.put_u32(ttl);
+    let length: usize = rdata.iter().map(|part| part.len()).sum();
+    out.put_u16(length.try_into().expect("rdata has at most 65,535 bytes"));
+    rdata.iter().for_each(|part| out.put_slice(part));
 }

@@ -193,7 +193,7 @@ impl Pieces<&[u8]> {
         self.own.is_empty().then_some(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn join_signature(&mut self, out: &mut Vec<u8>) -> Option<()> {
         let [form] = *array(&mut self.shape)?;
         out.put_u8(form);
@@ -215,7 +215,7 @@ impl Pieces<&[u8]> {
     }
 
     /// Appends a length byte and the next host. The `last` one lies in `out`.
-    #[inline]
+    #[inline(always)]
     fn join_host(&mut self, last: &mut Range<usize>, most: usize, out: &mut Vec<u8>) -> Option<()> {
         let ([dropped], front) = (*array(&mut self.servers)?, short(&mut self.servers)?);
         let shared = last.end.min(last.start + usize::from(dropped))..last.end;

@@ -51,7 +51,7 @@ pub struct Glue<'a> {
 
 impl<'a> Leaf<'a> {
     /// Views a value of the zone's trie.
-    #[inline]
+    #[inline(always)]
     pub fn new(value: &'a [u8]) -> Self {
         let mut cursor = Cursor(value);
         Leaf {
@@ -144,10 +144,12 @@ impl<'a> Leaf<'a> {
     }
 
     /// The leaf `value`, without other delegations' glue if it is [large](Self::is_large).
+    #[inline]
     pub(crate) fn provable_part(value: &[u8]) -> &[u8] {
-        if !Self::is_large(value) {
-            return value;
-        }
+        if Self::is_large(value) { Self::without_others_glue(value) } else { value }
+    }
+
+    fn without_others_glue(value: &[u8]) -> &[u8] {
         let leaf = Leaf::new(value);
         let mut servers = Vec::from_iter(leaf.rrset(Rtype::NS).iter().flat_map(|it| it.rdatas()));
         servers.sort_unstable();
@@ -159,12 +161,6 @@ impl<'a> Leaf<'a> {
             }
         }
         value
-    }
-
-    /// A view of its [provable part](Self::provable_part).
-    #[inline]
-    pub(crate) fn provable(self) -> Self {
-        if Self::is_large(self.value) { Self::new(Self::provable_part(self.value)) } else { self }
     }
 
     /// The next hash of the NSEC3 chain.
@@ -213,9 +209,15 @@ impl<'a> Leaf<'a> {
 
     #[inline]
     pub(super) fn encoded_glue(&self) -> &'a [u8] {
+        self.for_each_rrset(|_| {})
+    }
+
+    /// Gives the encoded glue, which follows them.
+    #[inline(always)]
+    pub(super) fn for_each_rrset(&self, mut visit: impl FnMut(RrsetView<'a>)) -> &'a [u8] {
         let mut cursor = self.body;
         for _ in 0..self.rrset_count {
-            cursor.rrset();
+            visit(cursor.rrset());
         }
         cursor.0
     }
@@ -295,7 +297,7 @@ impl<'a> Cursor<'a> {
         Signatures::split_off(&mut self.0).expect("our own encoder made this leaf")
     }
 
-    #[inline]
+    #[inline(always)]
     fn rrset(&mut self) -> RrsetView<'a> {
         let start = self.0;
         let (rtype, ttl, signature) = (Rtype::from_int(self.u16()), self.u32(), self.signature());

@@ -10,7 +10,7 @@ use domain::base::Rtype;
 
 use crate::Leaf;
 use crate::leaf::hash::{self, Outline};
-use crate::leaf::hosts::{Shown, Told};
+use crate::leaf::hosts::{Hosts, Shown, Told};
 use crate::leaf::{FLAG_LARGE, Part, Salt, providers};
 use crate::trie::{Hash, Key};
 
@@ -53,9 +53,10 @@ impl Redacted {
         parts: &[Part<&[u8]>],
     ) -> Vec<u8> {
         let (leaf, mut hosts) = (Leaf::new(value), vec![Shown::Empty]);
-        let make = || hash::private(salt, &[(key, leaf)])[0];
+        let make = || hash::private(salt, key, &leaf);
         let private = large.map_or_else(make, |hash| providers::private_hash(&leaf, hash, make));
-        let (outline, _) = hash::outlines(salt, &[(key, leaf)], &[private], |all| {
+        let outline = hash::outline(&leaf, private, |provable| {
+            let all = Hosts::of(salt, &[(key, provable)]);
             let root;
             (hosts, root) = all.show(parts.iter().filter_map(Part::host));
             root

@@ -151,14 +151,6 @@ impl Bucket {
         if let Bucket::Packed { .. } = self { self.as_bytes() } else { self.rows().as_flattened() }
     }
 
-    /// How many branches share what it has on the heap.
-    pub fn references(&self) -> usize {
-        match self {
-            Bucket::Heap { bytes, .. } | Bucket::Patched { bytes, .. } => Arc::strong_count(bytes),
-            Bucket::Mapped { .. } | Bucket::Packed { .. } => 0,
-        }
-    }
-
     #[inline]
     pub fn len(&self) -> usize {
         use Bucket::*;

@@ -4,16 +4,18 @@
 //! have to unpack them. That is most of the work. It is done for several buckets together, which fills the
 //! lanes of the hash function, and only then are the branches above them copied.
 
+use std::ops::Range;
+
 use super::bucket::{Bucket, Entry, as_numbers};
 use super::hash::{self, Scheme};
 use super::node::{
-    Change, Child, MAX_BUCKET_ENTRIES, Node, STRIDE_BITS, Size, Tree, per_slot, slots,
+    Branch, Change, Child, MAX_BUCKET_ENTRIES, Node, STRIDE_BITS, Size, Tree, per_slot, slots,
 };
-use super::prefetch::PREFETCH_CHANGES;
-use super::prefix::bit;
-use super::{EMPTY_HASH, Hash};
+use super::{Hash, Key, rehash};
 
-/// All that is read and made for so many fits in a core's own cache.
+/// All that so many changes read and copy fits in a core's own cache.
+const CHANGES_AT_ONCE: usize = 64;
+/// So many buckets fill the lanes of the hash, and need only small buffers.
 const BUCKETS_AT_ONCE: usize = 16;
 
 /// A node that is no branch, and its changes.
@@ -21,6 +23,21 @@ struct Target<'a> {
     bucket: Option<&'a Bucket>,
     depth: usize,
     changes: &'a [Change<'a>],
+    /// Those of [`Batch::branches`] that lie above it, and above no earlier target.
+    branches: Range<usize>,
+}
+
+/// What some changes touch, in the order of the keys.
+struct Batch<'a> {
+    targets: Vec<Target<'a>>,
+    branches: Vec<&'a Branch>,
+}
+
+/// The new buckets, as [`rehash::buckets`] takes them.
+struct Unhashed {
+    buckets: Vec<(Range<usize>, usize)>,
+    keys: Vec<Key>,
+    hashes: Vec<Hash>,
 }
 
 impl Tree {
@@ -38,7 +55,7 @@ impl Tree {
 impl Node {
     fn apply(&self, depth: usize, changes: &[Change], scheme: Scheme) -> Child {
         if let Node::Branch(branch) = self
-            && changes.len() > PREFETCH_CHANGES
+            && changes.len() > CHANGES_AT_ONCE
         {
             let apply = |slot: usize, group: &[Change]| {
                 branch.children[slot].apply(depth + STRIDE_BITS, group, scheme)
@@ -46,34 +63,12 @@ impl Node {
             let children = per_slot(changes, depth, scheme, |change| change.0, apply);
             return branch.with(depth, children, scheme).into();
         }
-        self.prefetch_for_copying(depth, changes);
-        let mut targets = Vec::with_capacity(changes.len().min(PREFETCH_CHANGES));
-        self.find_targets(depth, changes, &mut targets);
-        let mut unpacked = Vec::new();
-        let changed = |targets| changed(targets, &mut unpacked, scheme);
-        self.with_changed(
-            depth,
-            changes,
-            &mut targets.chunks(BUCKETS_AT_ONCE).flat_map(changed),
-            scheme,
-        )
-    }
-
-    fn find_targets<'a>(
-        &'a self,
-        depth: usize,
-        changes: &'a [Change],
-        targets: &mut Vec<Target<'a>>,
-    ) {
-        match self {
-            Node::Empty => targets.push(Target { bucket: None, depth, changes }),
-            Node::Bucket(bucket) => targets.push(Target { bucket: Some(bucket), depth, changes }),
-            Node::Branch(branch) => {
-                for (slot, group) in slots(changes, depth, |change| change.0) {
-                    branch.children[slot].find_targets(depth + STRIDE_BITS, group, targets);
-                }
-            }
-        }
+        let room = changes.len().min(CHANGES_AT_ONCE);
+        let mut batch =
+            Batch { targets: Vec::with_capacity(room), branches: Vec::with_capacity(4 * room) };
+        self.descend::<CHANGES_AT_ONCE>(depth, changes.iter().map(|it| it.0));
+        batch.add(self, depth, changes);
+        self.with_changed(depth, changes, &mut batch.changed(scheme).into_iter(), scheme)
     }
 
     /// A copy in which the `changed` nodes have taken the places of the targets.
@@ -92,43 +87,105 @@ impl Node {
     }
 }
 
-/// What becomes of each target. `unpacked` is only a buffer.
-fn changed(targets: &[Target], unpacked: &mut Vec<u8>, scheme: Scheme) -> Vec<Child> {
-    let buckets = || targets.iter().filter_map(|it| it.bucket);
-    unpacked.clear();
-    unpacked.reserve(buckets().map(Bucket::unpacked_bytes).sum());
-    buckets().for_each(|bucket| bucket.unpack(unpacked));
-
-    let room = buckets().map(Bucket::len).chain(targets.iter().map(|it| it.changes.len()));
-    let (mut entries, mut unread) = (Vec::with_capacity(room.sum()), &unpacked[..]);
-    let (mut children, mut groups) =
-        (Vec::with_capacity(targets.len()), Vec::with_capacity(targets.len()));
-    for &Target { bucket, depth, changes } in targets {
-        let start = entries.len();
-        match bucket {
-            Some(bucket) => merge(bucket.entries_with(&mut unread), changes, &mut entries),
-            None => merge(std::iter::empty(), changes, &mut entries),
-        }
-        let own = &entries[start..];
-        if (1..=MAX_BUCKET_ENTRIES).contains(&own.len())
-            && own.iter().map(Size::of_entry).sum::<Size>().fits_bucket()
-        {
-            groups.push(Group { start, end: entries.len(), depth });
-            children.push(None);
-        } else {
-            children.push(Some(Node::build(depth, own, scheme).into()));
-            entries.truncate(start);
-        }
+impl<'a> Batch<'a> {
+    fn add(&mut self, node: &'a Node, depth: usize, changes: &'a [Change]) {
+        let bucket = match node {
+            Node::Empty => None,
+            Node::Bucket(bucket) => Some(bucket),
+            Node::Branch(branch) => {
+                self.branches.push(branch);
+                for (slot, group) in slots(changes, depth, |change| change.0) {
+                    self.add(&branch.children[slot], depth + STRIDE_BITS, group);
+                }
+                return;
+            }
+        };
+        bucket.inspect(|it| it.prefetch_rows());
+        let branches = self.targets.last().map_or(0, |it| it.branches.end)..self.branches.len();
+        self.targets.push(Target { bucket, depth, changes, branches });
     }
 
-    let leaves = hash::leaves(&entries, scheme);
-    entries.iter_mut().zip(&leaves).for_each(|(entry, hash)| entry.hash = Some(hash));
-    let mut buckets =
-        groups.iter().zip(hashes(&groups, &entries, &leaves)).map(|(group, hash)| Child {
-            node: Node::Bucket(Bucket::new(&entries[group.start..group.end], scheme)),
-            hash: Some(hash),
-        });
-    children.into_iter().map_while(|child| child.or_else(|| buckets.next())).collect()
+    /// Asks for the memory that is needed after the target `at`, in steps that each read what the one before
+    /// has asked for. So it arrives while the processor works on others.
+    fn look_ahead(&self, at: isize) {
+        let target = |at: isize| self.targets.get(usize::try_from(at).ok()?);
+        target(at + 3).and_then(|it| it.bucket).inspect(|it| it.prefetch_entries());
+        target(at + 1).and_then(|it| it.bucket).inspect(|it| it.prefetch_servers(0..it.len()));
+        let above = |at| &self.branches[target(at).map_or(0..0, |it| it.branches.clone())];
+        above(at + 2).iter().for_each(|it| it.prefetch());
+        above(at).iter().for_each(|it| it.prefetch_children());
+    }
+
+    /// What becomes of each target.
+    fn changed(&self, scheme: Scheme) -> Vec<Child> {
+        let room = self.targets.iter().map(Target::most_entries).sum::<usize>();
+        let room = room.min(self.targets.len() * MAX_BUCKET_ENTRIES);
+        let mut unhashed = Unhashed {
+            buckets: Vec::with_capacity(self.targets.len()),
+            keys: Vec::with_capacity(room),
+            hashes: Vec::with_capacity(room),
+        };
+        let (mut children, mut unpacked) = (Vec::with_capacity(self.targets.len()), Vec::new());
+        (-3..0).for_each(|at| self.look_ahead(at));
+        for targets in self.targets.chunks(BUCKETS_AT_ONCE) {
+            unpacked.clear();
+            unpacked
+                .reserve(targets.iter().flat_map(|it| it.bucket).map(Bucket::unpacked_bytes).sum());
+            for (target, at) in targets.iter().zip(children.len() as isize..) {
+                self.look_ahead(at);
+                target.bucket.inspect(|it| it.unpack(&mut unpacked));
+            }
+            unhashed.add(targets, &unpacked, scheme, &mut children);
+        }
+
+        let Unhashed { buckets, keys, mut hashes } = unhashed;
+        rehash::buckets(&buckets, &keys, &mut hashes);
+        let new = children.iter_mut().filter(|it| matches!(it.node, Node::Bucket(_)));
+        new.zip(buckets).for_each(|(child, (range, _))| child.hash = Some(hashes[range.start]));
+        children
+    }
+}
+
+impl Target<'_> {
+    fn most_entries(&self) -> usize {
+        self.bucket.map_or(0, Bucket::len) + self.changes.len()
+    }
+}
+
+impl Unhashed {
+    /// Appends a child for each of the `targets`, whose buckets have been `unpacked`.
+    fn add(&mut self, targets: &[Target], unpacked: &[u8], scheme: Scheme, out: &mut Vec<Child>) {
+        let mut entries = Vec::with_capacity(targets.iter().map(Target::most_entries).sum());
+        let (mut places, mut unread) = (Vec::with_capacity(targets.len()), unpacked);
+        for &Target { bucket, depth, changes, .. } in targets {
+            let start = entries.len();
+            match bucket {
+                Some(bucket) => merge(bucket.entries_with(&mut unread), changes, &mut entries),
+                None => merge(std::iter::empty(), changes, &mut entries),
+            }
+            let own = &entries[start..];
+            if (1..=MAX_BUCKET_ENTRIES).contains(&own.len())
+                && own.iter().map(Size::of_entry).sum::<Size>().fits_bucket()
+            {
+                places.push((out.len(), start..entries.len()));
+                self.buckets
+                    .push((self.keys.len() + start..self.keys.len() + entries.len(), depth));
+                out.push(Node::Empty.into());
+            } else {
+                // That is no bucket.
+                out.push(Node::build(depth, own, scheme).into());
+                entries.truncate(start);
+            }
+        }
+
+        let leaves = hash::leaves(&entries, scheme);
+        self.keys.extend(entries.iter().map(|it| it.key));
+        self.hashes.extend_from_slice(&leaves);
+        entries.iter_mut().zip(&leaves).for_each(|(entry, hash)| entry.hash = Some(hash));
+        for (at, place) in places {
+            out[at].node = Node::Bucket(Bucket::new(&entries[place], scheme));
+        }
+    }
 }
 
 fn merge<'a>(
@@ -148,35 +205,4 @@ fn merge<'a>(
         }
     }
     out.extend(changes.filter_map(new));
-}
-
-/// The entries under one prefix of `depth` bits.
-#[derive(Clone, Copy)]
-struct Group {
-    start: usize,
-    end: usize,
-    depth: usize,
-}
-
-/// The hash of each of the `groups`, from those of the `entries`. Each level below them is one batch.
-fn hashes(groups: &[Group], entries: &[Entry], leaves: &[Hash]) -> Vec<Hash> {
-    let is_fork = |group: &&Group| group.end - group.start > 1;
-    let mut halves = Vec::with_capacity(2 * groups.iter().filter(is_fork).count());
-    for &Group { start, end, depth } in groups.iter().filter(is_fork) {
-        let middle =
-            start + entries[start..end].iter().map(|it| 1 - bit(it.key, depth)).sum::<usize>();
-        halves.extend([(start, middle), (middle, end)].map(|(start, end)| Group {
-            start,
-            end,
-            depth: depth + 1,
-        }));
-    }
-    let halves = if halves.is_empty() { Vec::new() } else { hashes(&halves, entries, leaves) };
-    let mut forks = hash::inners(halves.as_chunks().0).into_iter();
-    let hash = |group: &Group| match group.end - group.start {
-        0 => EMPTY_HASH,
-        1 => leaves[group.start],
-        _ => forks.next().expect("it was hashed above"),
-    };
-    groups.iter().map(hash).collect()
 }

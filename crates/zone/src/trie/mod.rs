@@ -290,7 +290,8 @@ impl Trie {
     /// The proof that `key` has its value, or `None` if it has none.
     pub fn prove(&self, key: &Key) -> Option<Path> {
         let (bucket, _) = self.tree.node.find(key)?;
-        prefetch::prefetch_records(std::iter::once((bucket, 0..bucket.len())));
+        bucket.prefetch_entries();
+        bucket.prefetch_servers(0..bucket.len());
         let mut siblings = Vec::with_capacity(32);
         let mut span = self.span(Prefix::ALL);
         while span.has_several() {

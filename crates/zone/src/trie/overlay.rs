@@ -46,6 +46,8 @@ pub struct Overlay {
     floors: Arc<OnceLock<Vec<Option<Key>>>>,
     /// The puts since the last commit.
     open: BTreeMap<FastKey, Option<Bytes>>,
+    /// A bit for each first byte among their keys. Most reads of the books are of a kind that is seldom written.
+    open_starts: [u64; 4],
     /// Rule: each read of `open` is noted here.
     watch: Watch,
 }
@@ -108,7 +110,7 @@ impl Overlay {
 
     /// Whether the `reads` of a copy that was made since the last commit may give other results now.
     pub fn has_outdated(&self, reads: &Reads) -> bool {
-        reads.touch(|key| self.open.contains_key(&FastKey(*key)))
+        reads.touch(|key| self.opened(key).is_some())
     }
 
     /// As [`Trie::get`].
@@ -126,11 +128,16 @@ impl Overlay {
         self.edited(key).map_or_else(|| self.base.contains(key), |value| value.is_some())
     }
 
+    fn opened(&self, key: &Key) -> Option<&Option<Bytes>> {
+        (self.open_starts[usize::from(key[0] / 64)] >> (key[0] % 64) & 1 == 1).then_some(())?;
+        self.open.get(&FastKey(*key))
+    }
+
     /// None if the base has the answer.
     fn edited(&self, key: &Key) -> Option<Option<&[u8]>> {
         READS.set(READS.get() + 1);
         self.watch.note(key);
-        if let Some(value) = self.open.get(&FastKey(*key)) {
+        if let Some(value) = self.opened(key) {
             return Some(value.as_deref());
         }
         self.indexed.may_hold(key).then_some(())?;
@@ -239,6 +246,7 @@ impl Overlay {
 
     /// Sets the value of `key`. `None` deletes.
     pub fn put(&mut self, key: Key, value: Option<Bytes>) {
+        self.open_starts[usize::from(key[0] / 64)] |= 1 << (key[0] % 64);
         self.open.insert(FastKey(key), value);
     }
 
@@ -252,6 +260,7 @@ impl Overlay {
 
     /// Takes back the puts since the last commit.
     pub(crate) fn take_open(&mut self) -> impl Iterator<Item = (Key, Option<Bytes>)> + use<> {
+        self.open_starts = [0; _];
         mem::take(&mut self.open).into_iter().map(|(key, value)| (key.0, value))
     }
 

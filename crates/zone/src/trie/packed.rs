@@ -14,6 +14,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 
@@ -222,9 +223,9 @@ impl Mapping {
         self.pieces(offsets, own).and_then(|it| it.join(next, out)).expect(CHECKED);
     }
 
-    /// The bytes of a record, and about those of the next one's name.
-    pub fn record_to_prefetch(&self, index: usize) -> &[u8] {
-        let (start, end) = (self.start_of(index), self.start_of(index + 1) + 24);
+    /// The bytes of some records, and about those of the next one's name.
+    pub fn records_to_prefetch(&self, range: Range<usize>) -> &[u8] {
+        let (start, end) = (self.start_of(range.start), self.start_of(range.end) + 24);
         &self.bytes[start..end.min(self.bytes.len())]
     }
 
@@ -243,12 +244,12 @@ impl Mapping {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn start_of(&self, index: usize) -> usize {
         self.records as usize + index.checked_sub(1).map_or(0, |it| end_of(&self.rows()[it]))
     }
 
-    #[inline]
+    #[inline(always)]
     fn record(&self, index: usize) -> Option<Record<'_>> {
         let mut rest = self.bytes.get(self.start_of(index)..self.start_of(index + 1))?;
         Some(match varint(&mut rest)?.checked_sub(1) {
@@ -257,7 +258,7 @@ impl Mapping {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn pieces<'a>(
         &'a self,
         [shape, servers]: [usize; 2],
@@ -266,13 +267,13 @@ impl Mapping {
         Some(Pieces { shape: self.piece(0, shape)?, servers: self.piece(1, servers)?, own })
     }
 
-    #[inline]
+    #[inline(always)]
     fn piece(&self, table: usize, offset: usize) -> Option<&[u8]> {
         take_piece(&mut self.table(table).get(offset..)?)
     }
 
     /// The shapes, or the servers.
-    #[inline]
+    #[inline(always)]
     fn table(&self, table: usize) -> &[u8] {
         let bounds = [self.shapes, self.servers, self.records];
         &self.bytes[bounds[table] as usize..bounds[table + 1] as usize]

@@ -7,15 +7,17 @@ use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
+use septet_simd::prefetch;
+
 use super::bucket::Bucket;
-use super::node::{Branch, Change, Node, STRIDE_BITS, slot};
+use super::node::{Branch, MAX_BUCKET_BYTES, Node, STRIDE_BITS, slot};
 use super::{KEY_BITS, Key, Trie};
 
 /// More than a processor has reads in flight.
 pub const PREFETCH_KEYS: usize = 32;
-/// All that so many changes copy fits in a core's own cache.
-pub(super) const PREFETCH_CHANGES: usize = 64;
 const CACHE_LINE_BYTES: usize = 64;
+/// They lie before the value. If that ever changes, only some speed is lost.
+const ARC_COUNTS_BYTES: usize = 2 * size_of::<usize>();
 /// Of a large value, most is not needed for any one answer.
 const MAX_VALUE_BYTES: usize = 512;
 
@@ -28,25 +30,14 @@ impl Trie {
 
     /// The same, but unless it `wants_neighbours` only for [`Trie::get`].
     pub(crate) fn prefetch_for(&self, keys: &[Key], wants_neighbours: bool) {
-        let mut nodes = [&self.tree.node; PREFETCH_KEYS];
-        for depth in (0..KEY_BITS).step_by(STRIDE_BITS) {
-            let mut moved = false;
-            for (node, key) in nodes.iter_mut().zip(keys) {
-                if let Node::Branch(branch) = node {
-                    (*node, moved) = (&branch.children[slot(key, depth)], true);
-                }
-            }
-            if !moved {
-                break;
-            }
-        }
+        let nodes = self.tree.node.descend::<PREFETCH_KEYS>(0, keys.iter());
         let buckets = || {
             nodes.iter().zip(keys).filter_map(|(node, key)| match node {
                 Node::Bucket(bucket) => Some((bucket, key)),
                 _ => None,
             })
         };
-        touch(buckets().map(|(bucket, _)| bucket.row_bytes()));
+        buckets().for_each(|(bucket, _)| bucket.prefetch_rows());
         let mut places = [None; PREFETCH_KEYS];
         for (place, (bucket, key)) in places.iter_mut().zip(buckets()) {
             let (less, found) = bucket.search_roughly(key);
@@ -54,81 +45,110 @@ impl Trie {
             *place = index.filter(|_| found || wants_neighbours).map(|index| (bucket, index));
         }
         let places = places.iter().flatten();
-        let own = places.clone().filter(|(bucket, index)| bucket.origin(*index).is_none());
-        let values = own.map(|(bucket, index)| bucket.own(*index).1);
-        touch(values.map(|value| &value[..value.len().min(MAX_VALUE_BYTES)]));
-        prefetch_records(places.map(|&(bucket, index)| (bucket, index..index + 1)));
+        for (bucket, index) in places.clone() {
+            let bytes = match bucket.origin(*index) {
+                Some((mapping, record)) => mapping.records_to_prefetch(record..record + 1),
+                None => bucket.own(*index).1,
+            };
+            prefetch_bytes(&bytes[..bytes.len().min(MAX_VALUE_BYTES)]);
+        }
+        places.for_each(|&(bucket, index)| bucket.prefetch_servers(index..index + 1));
     }
 }
 
-/// Makes it faster to unpack these entries of each bucket.
-pub(super) fn prefetch_records<'a>(all: impl Iterator<Item = (&'a Bucket, Range<usize>)> + Clone) {
-    let in_segments =
-        all.filter(|it| matches!(it.0, Bucket::Packed { .. } | Bucket::Patched { .. }));
-    let origins = in_segments.flat_map(|(bucket, range)| range.filter_map(|at| bucket.origin(at)));
-    let records = origins.clone().map(|(mapping, index)| mapping.record_to_prefetch(index));
-    touch(records.map(|record| &record[..record.len().min(MAX_VALUE_BYTES)]));
-    touch(origins.map(|(mapping, index)| mapping.servers_to_prefetch(index)));
-}
-
 impl Node {
-    /// Makes it faster to apply the `changes`, unless there are more than [`PREFETCH_CHANGES`].
-    pub(super) fn prefetch_for_copying(&self, mut depth: usize, changes: &[Change]) {
-        if changes.len() > PREFETCH_CHANGES {
-            return;
-        }
-        let mut paths: Vec<(&Node, &Key)> = changes.iter().map(|change| (self, change.0)).collect();
-        while !paths.is_empty() {
-            let nodes = || paths.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).map(|same| same[0].0);
-            touch(nodes().map(|node| match node {
-                Node::Empty => &[],
-                Node::Bucket(bucket) => bucket.as_bytes(),
-                Node::Branch(branch) => branch.hashes.as_flattened(),
-            }));
-            prefetch_records(nodes().filter_map(|node| match node {
-                Node::Bucket(bucket) => Some((bucket, 0..bucket.len())),
-                _ => None,
-            }));
-            for node in nodes() {
+    /// Where each of the first `COUNT` keys ends up, from this node at `depth`.
+    pub(super) fn descend<'k, const COUNT: usize>(
+        &self,
+        depth: usize,
+        keys: impl Iterator<Item = &'k Key> + Clone,
+    ) -> [&Node; COUNT] {
+        let mut nodes = [self; COUNT];
+        for depth in (depth..KEY_BITS).step_by(STRIDE_BITS) {
+            let mut moved = false;
+            for (node, key) in nodes.iter_mut().zip(keys.clone()) {
                 if let Node::Branch(branch) = node {
-                    branch.prefetch_children();
+                    (*node, moved) = (&branch.children[slot(key, depth)], true);
+                    prefetch_value(*node);
                 }
             }
-            paths.retain_mut(|(node, key)| {
-                let Node::Branch(branch) = node else { return false };
-                *node = &branch.children[slot(key, depth)];
-                true
-            });
-            depth += STRIDE_BITS;
+            if !moved {
+                break;
+            }
+        }
+        black_box(nodes)
+    }
+}
+
+impl Bucket {
+    pub(super) fn prefetch_rows(&self) {
+        prefetch_bytes(self.row_bytes());
+    }
+
+    /// All that it has, but the servers in a packed segment. It reads the rows.
+    pub(super) fn prefetch_entries(&self) {
+        prefetch_bytes(self.as_bytes());
+        let mut origins = (0..self.len()).filter_map(|at| self.origin(at));
+        if let Some((mapping, first)) = origins.next() {
+            let last = origins.next_back().map_or(first, |it| it.1);
+            prefetch_bytes(mapping.records_to_prefetch(first..last + 1));
+        }
+    }
+
+    /// The rest of what it takes to unpack these entries. It reads their records.
+    pub(super) fn prefetch_servers(&self, range: Range<usize>) {
+        for (mapping, index) in range.filter_map(|at| self.origin(at)) {
+            prefetch_bytes(mapping.servers_to_prefetch(index));
         }
     }
 }
 
 impl Branch {
+    pub(super) fn prefetch(&self) {
+        prefetch_value(self);
+    }
+
     /// Copying or freeing a branch changes each child's count of references. That is atomic, so
     /// each change would wait for memory by itself.
-    fn prefetch_children(&self) {
-        let references = self.children.iter().map(|child| match child {
-            Node::Empty => 0,
-            Node::Bucket(bucket) => bucket.references(),
-            Node::Branch(branch) => Arc::strong_count(branch),
-        });
-        black_box(references.sum::<usize>());
+    pub(super) fn prefetch_children(&self) {
+        for child in &self.children {
+            let shared = match child {
+                Node::Bucket(Bucket::Heap { bytes, .. } | Bucket::Patched { bytes, .. }) => {
+                    bytes.as_ptr()
+                }
+                Node::Branch(branch) => Arc::as_ptr(branch).cast(),
+                Node::Empty | Node::Bucket(_) => continue,
+            };
+            prefetch(shared.wrapping_sub(ARC_COUNTS_BYTES));
+        }
     }
 }
 
+/// It looks two levels ahead, so that the branches which go with it wait for memory together.
 impl Drop for Branch {
     fn drop(&mut self) {
         self.prefetch_children();
+        let going = self.children.iter().filter_map(|child| match child {
+            Node::Branch(branch) if Arc::strong_count(branch) == 1 => Some(branch),
+            _ => None,
+        });
+        going.clone().for_each(|it| prefetch_value(&it.children));
+        going.for_each(|it| it.prefetch_children());
     }
 }
 
-/// Reads a byte of each cache line. The instruction that is made for this would need `unsafe`.
-fn touch<'a>(slices: impl Iterator<Item = &'a [u8]>) {
-    let mut sum = 0;
-    for bytes in slices {
-        sum ^= bytes.last().unwrap_or(&0);
-        sum = bytes.iter().step_by(CACHE_LINE_BYTES).fold(sum, |sum, byte| sum ^ byte);
+fn prefetch_value<T>(value: &T) {
+    prefetch_lines(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
+
+fn prefetch_bytes(bytes: &[u8]) {
+    prefetch_lines(bytes.as_ptr(), bytes.len().min(MAX_BUCKET_BYTES));
+}
+
+#[inline]
+fn prefetch_lines(start: *const u8, length: usize) {
+    let before = start.addr() % CACHE_LINE_BYTES;
+    for line in 0..(before + length).div_ceil(CACHE_LINE_BYTES) {
+        prefetch(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
-    black_box(sum);
 }

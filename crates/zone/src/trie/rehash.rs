@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use super::arena::Arena;
 use super::hash::Scheme;
-use super::node::{Branch, FAN_OUT, Node, STRIDE_BITS};
+use super::node::{Branch, FAN_OUT, MAX_BUCKET_ENTRIES, Node, STRIDE_BITS};
 use super::prefix::bit;
 use super::span::Span;
-use super::{EMPTY_HASH, Hash, KEY_BITS, Key, hash};
+use super::{EMPTY_HASH, Hash, Key, hash};
 
 /// Their nodes fill the lanes of the hash at most levels, and stay in the processor's cache.
 const BUCKETS_AT_ONCE: usize = 64;
@@ -34,7 +34,7 @@ pub(super) fn branch(node: &mut Node, depth: usize, scheme: Scheme) {
     branches(stale_branch(node).into_iter().collect(), depth, &|all| spans(all, scheme));
 }
 
-/// The same, if all its buckets are of one packed segment, and `hashes` is what [`packed_buckets`] has left.
+/// The same, if all its buckets are of one packed segment, and `hashes` is what [`buckets`] has left.
 pub(super) fn packed_branch(node: &mut Node, depth: usize, hashes: &[Hash]) {
     let hash = |it: &Span| match it {
         Span::Entries { bucket, .. } => hashes[bucket.origin(0).expect("it is packed").1],
@@ -45,31 +45,48 @@ pub(super) fn packed_branch(node: &mut Node, depth: usize, hashes: &[Hash]) {
     });
 }
 
-/// Takes the `hashes` of a segment's records, and puts that of each bucket in the place of its first
-/// record's. A bucket is a range of the records, and its depth.
-pub(super) fn packed_buckets(buckets: &[(Range<usize>, usize)], keys: &[Key], hashes: &mut [Hash]) {
-    /// Lists the inner nodes by level, each as the start, the middle and the end of its records.
-    fn list(keys: &[Key], range: Range<usize>, depth: usize, levels: &mut [Vec<[usize; 3]>]) {
-        let (Range { start, end }, (own, below)) = (range, levels.split_at_mut(1));
-        let middle = start + keys[start..end].iter().filter(|key| bit(key, depth) == 0).count();
-        own[0].push([start, middle, end]);
-        for half in [start..middle, middle..end].into_iter().filter(|half| half.len() > 1) {
-            list(keys, half, depth + 1, below);
+/// Several entries under a prefix of `depth` bits. Those from the `middle` on have the next bit set.
+#[derive(Clone, Copy)]
+struct Fork {
+    start: usize,
+    middle: usize,
+    end: usize,
+    depth: usize,
+}
+
+/// Takes the `hashes` of entries with these `keys`, and puts that of each bucket in the place of its first
+/// entry's. A bucket is a range of the entries, and its depth.
+pub(super) fn buckets(buckets: &[(Range<usize>, usize)], keys: &[Key], hashes: &mut [Hash]) {
+    let add = |forks: &mut Vec<Fork>, Range { start, end }, depth| {
+        if end > start + 1 {
+            let middle = end - keys[start..end].iter().map(|key| bit(key, depth)).sum::<usize>();
+            forks.push(Fork { start, middle, end, depth });
         }
-    }
-    let (mut levels, mut pairs) = (vec![Vec::new(); KEY_BITS], Vec::new());
+    };
+    let room = keys.len().min(BUCKETS_AT_ONCE * MAX_BUCKET_ENTRIES);
+    let (mut forks, mut levels) = (Vec::with_capacity(2 * room), Vec::with_capacity(FAN_OUT));
+    let mut pairs = Vec::with_capacity(room / 2);
     for group in buckets.chunks(BUCKETS_AT_ONCE) {
-        for (range, depth) in group.iter().filter(|(range, _)| range.len() > 1) {
-            list(keys, range.clone(), *depth, &mut levels);
+        forks.clear();
+        group.iter().for_each(|(range, depth)| add(&mut forks, range.clone(), *depth));
+        let mut level = 0..forks.len();
+        while !level.is_empty() {
+            for at in level.clone() {
+                let Fork { start, middle, end, depth } = forks[at];
+                add(&mut forks, start..middle, depth + 1);
+                add(&mut forks, middle..end, depth + 1);
+            }
+            levels.push(level.clone());
+            level = level.end..forks.len();
         }
-        for level in levels.iter_mut().rev().filter(|level| !level.is_empty()) {
+        for level in levels.drain(..).rev().map(|level| &forks[level]) {
             let half = |from: usize, to: usize| *hashes[from..to].first().unwrap_or(&EMPTY_HASH);
             pairs.clear();
             pairs.extend(
-                level.iter().map(|&[start, middle, end]| [half(start, middle), half(middle, end)]),
+                level.iter().map(|it| [half(it.start, it.middle), half(it.middle, it.end)]),
             );
-            for ([start, ..], hash) in level.drain(..).zip(hash::inners(&pairs)) {
-                hashes[start] = hash;
+            for (fork, hash) in level.iter().zip(hash::inners(&pairs)) {
+                hashes[fork.start] = hash;
             }
         }
     }

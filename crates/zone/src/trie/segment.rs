@@ -155,7 +155,7 @@ fn packed_buckets(bytes: Bytes, salt: Option<&Salt>) -> Option<Cut> {
             range.end = start;
         }
     }
-    rehash::packed_buckets(&places, &keys, &mut hashes);
+    rehash::buckets(&places, &keys, &mut hashes);
     let bucket = |(range, _): &(Range<usize>, usize)| Bucket::Packed {
         mapping: mapping.clone(),
         first: range.start as u32,
