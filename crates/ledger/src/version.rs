@@ -279,6 +279,13 @@ impl State {
     }
 }
 
+impl Step {
+    /// Its encoding, in a buffer that never has to grow.
+    pub fn encode(&self) -> bytes::Bytes {
+        books::encode(self)
+    }
+}
+
 impl Unsealed {
     /// The version alone.
     pub fn signed(&self) -> Signed {

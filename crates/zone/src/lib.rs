@@ -36,8 +36,8 @@ mod zonemd;
 
 pub use answer::Snapshot;
 pub use draft::{
-    CLUSTER_KEY_PREFIX, Delegation, Draft, Place, Replacement, Unsigned, differences, is_in_pool,
-    touched,
+    CLUSTER_KEY_PREFIX, Delegation, Draft, Neighbour, Place, Replacement, Unsigned, differences,
+    is_in_pool, touched,
 };
 pub use export::{export, export_owners, export_with_progress, rdata_text};
 pub use fact::Fact;

@@ -72,9 +72,7 @@ impl Batch {
 
     /// Compresses the record, if that pays.
     pub fn push_compressed(&mut self, record: &[u8]) -> anyhow::Result<()> {
-        let short = COMPRESSED_BYTES
-            .contains(&record.len())
-            .then(|| lz4_flex::compress_prepend_size(record));
+        let short = COMPRESSED_BYTES.contains(&record.len()).then(|| compress(record));
         match short.filter(|short| may_compress(record.len(), short)) {
             Some(short) => self.push_with(&short, checksum(&short).map(|byte| !byte)),
             None => self.push(record),
@@ -328,6 +326,15 @@ fn checked(mut record: Bytes) -> Option<Bytes> {
         return lz4_flex::decompress_size_prepended(&record).ok().map(Bytes::from);
     }
     (header[4..] == checksum).then_some(record)
+}
+
+/// As `lz4_flex::compress_prepend_size`, which gives pages back to the kernel that the next call takes again.
+fn compress(record: &[u8]) -> Vec<u8> {
+    let mut short = vec![0; 4 + lz4_flex::block::get_maximum_output_size(record.len())];
+    short[..4].copy_from_slice(&(record.len() as u32).to_le_bytes());
+    let length = lz4_flex::compress_into(record, &mut short[4..]).expect("it has room");
+    short.truncate(4 + length);
+    short
 }
 
 /// Whether a record of this `length` may be stored as `short`.

@@ -173,6 +173,7 @@ fn records_after<'a, 'e>(
         owner,
         marks,
         holds: marks.holds,
+        neighbour: None,
     };
     &mut edits.entry(cut).or_insert_with(unchanged).after
 }

@@ -3,7 +3,7 @@
 use super::{Refusal, limits::MAX_GLUE, records::Records};
 use domain::base::iana::Rtype;
 use septet_zone::{
-    Owner,
+    Neighbour, Owner,
     marks::{Holder, Holds, Marks},
 };
 use std::rc::Rc;
@@ -27,6 +27,8 @@ pub(super) struct Edit<'a> {
     /// As the update has found them.
     pub marks: Marks,
     pub holds: Holds,
+    /// Once it has been looked for.
+    pub neighbour: Option<Neighbour>,
 }
 
 impl Edit<'_> {

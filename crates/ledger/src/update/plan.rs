@@ -56,7 +56,7 @@ impl Plan {
         *rewrite_bytes = zone.rewrite_bytes.max(0) - zone.overdraft_bytes;
         Refusal::TooMuchRewriting.unless(zone.rewrite_bytes >= 0)?;
         let mut plan = Self::default();
-        for edit in &edits? {
+        for edit in &mut edits? {
             mentions.for_pages.remove(edit.cut);
             edit.after.iter().for_each(|record| _ = mentions.free.remove(record.name));
             plan.add(edit, draft, sender.level);
@@ -82,8 +82,8 @@ impl Plan {
         }
     }
 
-    fn add(&mut self, edit: &Edit, draft: &Draft, level: Level) {
-        let origin = draft.origin().as_slice();
+    fn add(&mut self, edit: &mut Edit, draft: &Draft, level: Level) {
+        let (origin, neighbour, edit) = (draft.origin().as_slice(), edit.neighbour.take(), &*edit);
         let &Edit { cut, owner_before, owner, marks, holds, .. } = edit;
         // A name that has only an owner takes room too.
         let [was_owned, is_owned] = legacy::updates::owners_that_count(level, edit.undelegates)
@@ -103,7 +103,8 @@ impl Plan {
         let was_undelegated = edit.is_undelegated || marks.holds.any();
         let has_ns = |records: &Records| records.iter().any(|it| it.rtype == Rtype::NS);
         let prepared = if is_plain(was_undelegated, after.map(|it| (holds, has_ns(it)))) {
-            let new = draft.prepare_sorted(name.clone(), after.map(|it| (owner, it.as_slice())));
+            let after = after.map(|it| (owner, it.as_slice()));
+            let new = draft.prepare_sorted(name.clone(), after, neighbour);
             Prepared::Delegation(name, new)
         } else {
             let after = after.map(|it| Registration { owner, holds, records: it.to_owned(&name) });
@@ -127,9 +128,9 @@ fn edits<'a>(
     mentions: &mut Mentions<'a>,
 ) -> Result<Vec<Edit<'a>>, Refusal> {
     prerequisites::check(update.prerequisites(), sender, zone)?;
-    let edits = changes::edits(update.changes(), sender, zone, mentions)?;
+    let mut edits = changes::edits(update.changes(), sender, zone, mentions)?;
     policy::check(&edits, sender, zone)?;
-    edits.iter().for_each(|edit| zone.count_rewriting(edit));
+    edits.iter_mut().for_each(|edit| edit.neighbour = zone.count_rewriting(edit));
     zone.count_own_held_glue(&edits);
     zone.count_held_glue(&edits);
     zone.count_new_orphan_glue(&edits);

@@ -17,7 +17,7 @@ use crate::{
     undelegated::{self, Entry},
 };
 use septet_zone::{
-    Draft, Leaf, Owner,
+    Draft, Leaf, Neighbour, Owner,
     marks::Marks,
     names::{below, path},
     seal::SEAL_LABEL,
@@ -140,17 +140,20 @@ impl<'a> View<'a> {
     ///
     /// A name that comes or goes also rewrites the leaf before it in the NSEC3 chain. That counts
     /// only if it has the same owner, or one registrar could use up another's allowance.
-    pub fn count_rewriting(&mut self, edit: &Edit) {
-        let Edit { cut, before, after, .. } = edit;
+    /// Gives that of the edit's own name, if it has looked for it.
+    pub fn count_rewriting(&mut self, edit: &Edit) -> Option<Neighbour> {
+        let (Edit { cut, before, after, .. }, mut of_cut) = (edit, None);
         self.rewrite_bytes -= (excess_bytes(after.bytes()) - excess_bytes(before.bytes())).max(0);
         if before.is_empty() != after.is_empty() || edit.marks.holds.any() != edit.holds.any() {
-            let draft = self.draft;
-            let own =
-                below(cut, self.origin()).filter_map(|it| draft.neighbour_bytes(it, edit.owner));
             // No name is refused because it follows a provider.
             let most = if self.may_overdraw { ORDINARY_PROVIDER_BYTES } else { usize::MAX };
-            self.rewrite_bytes -= own.map(|it| excess_bytes(it.min(most))).sum::<i64>();
+            for name in below(cut, self.origin()) {
+                let (neighbour, own_bytes) = self.draft.neighbour(name, edit.owner);
+                self.rewrite_bytes -= own_bytes.map_or(0, |it| excess_bytes(it.min(most)));
+                of_cut.get_or_insert(neighbour);
+            }
         }
+        of_cut
     }
 
     /// Counts the glue of those `edits` whose names are held, before or after.

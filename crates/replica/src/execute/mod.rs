@@ -37,7 +37,7 @@ use septet_ledger::{
     Block, Executed, Finalized, Ledger, Period, ProblemKind, Rehearsal, Roster, State, Step,
     Unsealed, Version, contained, update::Verified,
 };
-use septet_protocol::{encode, leases::Fence, outage::Lineup, served};
+use septet_protocol::{leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
 use septet_zone::Fact;
 use speculations::Speculations;
@@ -468,7 +468,7 @@ impl<E: Runtime> Pipeline<E> {
         {
             serials.push(first, step.zone.len());
         }
-        let (entries, step) = (step.map_or(usize::MAX, |it| it.zone.len()), step.map(encode));
+        let (entries, step) = (step.map_or(usize::MAX, |it| it.zone.len()), step.map(Step::encode));
         self.chores.free(history.push(self.sealed.height(), &version, step.clone()), entries);
         self.sealed = version.state().clone();
         tip.sealed.set(Some(version.clone()));

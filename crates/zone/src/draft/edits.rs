@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::content::{lower_case, node_with};
-use super::{Delegation, Draft};
+use super::{Delegation, Draft, Neighbour};
 use crate::leaf::{RecordView, edit, encode};
 use crate::names::suffixes;
 use crate::trie::{FastKey, Key, Reads, Watch};
@@ -16,6 +16,8 @@ pub(super) struct Edit {
     pub old: Option<Vec<u8>>,
     /// It has the link of the old one.
     pub new: Option<Vec<u8>>,
+    /// It may be known, and then need not be looked for again.
+    pub neighbour: Option<Box<Neighbour>>,
     differs: bool,
     /// No edit so far has changed more than its count of children.
     is_only_recounted: bool,
@@ -31,7 +33,7 @@ impl Edit {
             }
             (old, new) => old.is_some() || new.is_some(),
         };
-        Self { old, new, differs, is_only_recounted: false }
+        Self { old, new, neighbour: None, differs, is_only_recounted: false }
     }
 }
 
@@ -124,19 +126,30 @@ impl Draft {
     pub fn prepare(&self, cut: &Name, delegation: Option<Delegation>) -> Replacement {
         let cut = lower_case(cut);
         let node = delegation.map(|new| node_with(cut.clone(), new.owner, new.records));
-        self.prepare_leaf(cut, node.as_ref().map(Node::to_vec))
+        self.prepare_leaf(cut, node.as_ref().map(Node::to_vec), None)
     }
 
-    /// The same for a lower-case `cut`, and for records that are in the order of [`RecordView::key`], with none twice.
-    pub fn prepare_sorted(&self, cut: Name, new: Option<(Owner, &[RecordView])>) -> Replacement {
+    /// The same for a lower-case `cut`, and for records that are in the order of [`RecordView::key`], with none
+    /// twice. It takes the `neighbour` of `cut`, if this version has found that already.
+    pub fn prepare_sorted(
+        &self,
+        cut: Name,
+        new: Option<(Owner, &[RecordView])>,
+        neighbour: Option<Neighbour>,
+    ) -> Replacement {
         let leaf = new.map(|(owner, records)| encode::delegation(cut.as_slice(), owner, records));
-        self.prepare_leaf(cut, leaf)
+        self.prepare_leaf(cut, leaf, neighbour.map(Box::new))
     }
 
-    fn prepare_leaf(&self, cut: Name, leaf: Option<Vec<u8>>) -> Replacement {
-        let key = self.key_of(cut.as_slice());
+    fn prepare_leaf(
+        &self,
+        cut: Name,
+        leaf: Option<Vec<u8>>,
+        neighbour: Option<Box<Neighbour>>,
+    ) -> Replacement {
+        let key = neighbour.as_ref().map_or_else(|| self.key_of(cut.as_slice()), |it| it.of);
         let old = self.finished.read(&key).map(Cow::into_owned);
-        Replacement { cut, key, edit: Edit::new(old, leaf) }
+        Replacement { cut, key, edit: Edit { neighbour, ..Edit::new(old, leaf) } }
     }
 
     /// The leaf that `replacement` would replace, and its own.

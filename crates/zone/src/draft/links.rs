@@ -25,6 +25,27 @@ pub(super) struct Change<New = Bytes> {
     pub new: Option<New>,
 }
 
+/// The leaf before a name in the ring, as of the last version. Its link changes if that name comes or goes.
+#[derive(Clone)]
+pub struct Neighbour {
+    /// The key of that name.
+    pub(super) of: Key,
+    key: Key,
+    /// Only if it had to be unpacked. Any other costs little to read again, and may be large.
+    value: Option<Vec<u8>>,
+}
+
+impl Neighbour {
+    /// That of the name with the key `of`, and what `read` makes of its leaf.
+    pub(super) fn find<T>(zone: &Overlay, of: Key, read: impl FnOnce(Leaf) -> T) -> (Self, T) {
+        let key = predecessor(zone, &of);
+        let value = zone.read(&key).expect("it has just been found");
+        let result = read(Leaf::new(&value));
+        let value = if let Cow::Owned(value) = value { Some(value) } else { None };
+        (Self { of, key, value }, result)
+    }
+}
+
 /// Whether this thread is one of several in a pool. Execution spreads its work only then, so its caller
 /// chooses whether, and over which threads.
 pub fn is_in_pool() -> bool {
@@ -57,20 +78,28 @@ pub(super) fn unchanged<New: From<Vec<u8>>>(zone: &Overlay, keys: &[Key]) -> Vec
 }
 
 /// The sorted `edits` of `zone`, and those of their neighbours, all with their new links.
-pub(super) fn mended(zone: &Overlay, edits: Vec<(FastKey, Edit)>) -> Vec<Change> {
-    let came_or_went = edits.iter().filter(|(_, it)| it.old.is_some() != it.new.is_some());
-    let is_edited = |key: &Key| edits.binary_search_by_key(&FastKey(*key), |it| it.0).is_ok();
-    let neighbours = in_parts(&Vec::from_iter(came_or_went.map(|it| it.0.0)), |keys| {
+pub(super) fn mended(zone: &Overlay, mut edits: Vec<(FastKey, Edit)>) -> Vec<Change> {
+    let (mut neighbours, mut unknown) = (Vec::with_capacity(edits.len()), Vec::new());
+    for (key, edit) in edits.iter_mut().filter(|(_, it)| it.old.is_some() != it.new.is_some()) {
+        match edit.neighbour.take() {
+            Some(known) => neighbours.push((FastKey(known.key), known.value)),
+            None => unknown.push(key.0),
+        }
+    }
+    let found = in_parts(&unknown, |keys| {
         let keys = keys.chunks(PREFETCH_KEYS).inspect(|keys| zone.prefetch(keys)).flatten();
-        Vec::from_iter(keys.map(|key| predecessor(zone, key)).filter(|key| !is_edited(key)))
+        Vec::from_iter(keys.map(|key| (FastKey(predecessor(zone, key)), None)))
     });
+    neighbours.extend(found.into_iter().flatten());
     // Any number of names can follow one leaf, which may be a provider's. It is copied once.
-    let mut neighbours = neighbours.concat();
-    neighbours.sort_unstable_by_key(|key| FastKey(*key));
-    neighbours.dedup();
-    let neighbours = in_parts(&neighbours, |keys| unchanged(zone, keys));
+    neighbours.sort_by_key(|it| it.0);
+    neighbours.dedup_by_key(|it| it.0);
+    neighbours.retain(|(key, _)| edits.binary_search_by_key(key, |it| it.0).is_err());
+    let unread = Vec::from_iter(neighbours.extract_if(.., |it| it.1.is_none()).map(|it| it.0.0));
+    let read = in_parts(&unread, |keys| unchanged(zone, keys)).into_iter().flatten();
+    let neighbours = neighbours.into_iter().map(|(key, old)| Change { key, new: old.clone(), old });
     let edits = edits.into_iter().map(|(key, Edit { old, new, .. })| Change { key, old, new });
-    let mut all = Vec::from_iter(edits.chain(neighbours.into_iter().flatten()));
+    let mut all = Vec::from_iter(edits.chain(neighbours).chain(read));
     all.sort_by_key(|it| it.key);
     link(&mut all);
     let mut slab = Slab::default();

@@ -31,8 +31,8 @@ use self::edits::Edits;
 pub use self::edits::Replacement;
 pub use self::keys::CLUSTER_KEY_PREFIX;
 pub use self::legacy::Mended;
-pub use self::links::is_in_pool;
 use self::links::{Change, in_parts};
+pub use self::links::{Neighbour, is_in_pool};
 use self::unsigned::Signing;
 pub use self::unsigned::{Unsigned, differences, touched};
 use crate::leaf::Signer;
@@ -232,14 +232,13 @@ impl Draft {
         Leaf::new(self.value(&self.apex).expect("a zone has an apex"))
     }
 
-    /// The bytes of RDATA and of glue's names in the leaf whose NSEC3 link changes if the lower-case
-    /// `name` comes or goes, as of the last finished version. None unless that leaf is `owner`'s.
-    pub fn neighbour_bytes(&self, name: &[u8], owner: Owner) -> Option<usize> {
-        let value = self.finished.read(&links::predecessor(&self.finished, &nsec3::hash(name)))?;
-        let leaf = Some(Leaf::new(&value)).filter(|it| it.owner() == owner)?;
-        let rdatas = leaf.rrsets().flat_map(|rrset| rrset.rdatas()).map(<[u8]>::len);
-        let glue = leaf.glue().map(|glue| glue.name.len() + glue.rdata.len());
-        Some(rdatas.chain(glue).sum())
+    /// That of the lower-case `name`, and if it is `owner`'s, its bytes of RDATA and of glue's names.
+    pub fn neighbour(&self, name: &[u8], owner: Owner) -> (Neighbour, Option<usize>) {
+        Neighbour::find(&self.finished, nsec3::hash(name), |leaf| {
+            let rdatas = leaf.rrsets().flat_map(|rrset| rrset.rdatas()).map(<[u8]>::len);
+            let glue = || leaf.glue().map(|glue| glue.name.len() + glue.rdata.len());
+            (leaf.owner() == owner).then(|| rdatas.chain(glue()).sum())
+        })
     }
 
     /// The serial, with all edits so far.

@@ -26,7 +26,7 @@ use crate::nsec3;
 use crate::trie::Key;
 
 /// A larger leaf is read where it lies. Most are hosters', and so are read for many referrals.
-const MAX_PACKED_BYTES: usize = 1 << 10;
+pub(crate) const MAX_PACKED_BYTES: usize = 1 << 10;
 /// A name has at most so many bytes, so this drops all of one.
 const ALL: u8 = u8::MAX;
 const SIGNATURE_BYTES: usize = 64;
@@ -143,88 +143,134 @@ impl Pieces<&[u8]> {
             && leaf.encoded_glue().is_empty()
     }
 
-    /// Appends the leaf. The pieces may be any bytes, so the result counts only if it splits into them.
-    pub fn join(mut self, next: &Key, out: &mut Vec<u8>) -> Option<()> {
-        let most = out.len() + MAX_PACKED_BYTES;
+    /// Writes the leaf to the start of `out`, if that has room, and gives its length. The pieces may be any
+    /// bytes, so the result counts only if it splits into them.
+    pub fn join(mut self, next: &Key, out: &mut [u8]) -> Option<usize> {
+        let room = out.len().min(MAX_PACKED_BYTES);
+        let out = &mut Writer { bytes: &mut out[..room], end: 0 };
         let [flags, children @ ..] = *array::<5>(&mut self.shape)?;
         let (parent, bitmap) = (short(&mut self.shape)?, short(&mut self.shape)?);
         let label = short(&mut self.own)?;
-        out.put_u8(flags);
-        out.put_u32(varint(&mut self.own)?.try_into().ok()?);
-        out.put_slice(&children);
-        out.extend([(1 + label.len() + parent.len()).try_into().ok()?, label.len() as u8]);
-        let name = out.len() - 1..out.len() + label.len() + parent.len();
-        out.put_slice(label);
-        out.put_slice(parent);
-        out.put_u16((next.len() + bitmap.len()) as u16);
-        out.put_slice(next);
-        out.put_slice(bitmap);
+        out.put(&[flags])?;
+        out.put(&u32::try_from(varint(&mut self.own)?).ok()?.to_be_bytes())?;
+        out.put(&children)?;
+        out.put(&[(1 + label.len() + parent.len()).try_into().ok()?, label.len() as u8])?;
+        let name = out.end - 1..out.end + label.len() + parent.len();
+        out.put(label)?;
+        out.put(parent)?;
+        out.put(&((next.len() + bitmap.len()) as u16).to_be_bytes())?;
+        out.put(next)?;
+        out.put(bitmap)?;
         self.join_signature(out)?;
         let [count] = *array(&mut self.shape)?;
-        out.put_u16(count.into());
+        out.put(&[0, count])?;
         for _ in 0..count {
             let type_and_ttl = array::<6>(&mut self.shape)?;
-            out.put_slice(type_and_ttl);
+            out.put(type_and_ttl)?;
             self.join_signature(out)?;
-            out.put_u32(0);
-            let start = out.len();
+            out.put(&[0; 4])?;
+            let start = out.end;
             if type_and_ttl[..2] == Rtype::NS.to_int().to_be_bytes() {
                 let mut last = name.clone();
                 for _ in 0..array::<1>(&mut self.servers)?[0] {
-                    out.put_u8(0);
-                    self.join_host(&mut last, most, out)?;
+                    out.put(&[0])?;
+                    self.join_host(&mut last, out)?;
                 }
             } else {
-                let length = varint(&mut self.own).filter(|it| *it <= MAX_PACKED_BYTES)?;
-                out.put_slice(self.own.split_off(..length)?);
+                let length = varint(&mut self.own)?;
+                out.put(self.own.split_off(..length)?)?;
             }
-            let length = (out.len() - start) as u32;
-            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
-            (out.len() <= most).then_some(())?;
+            out.bytes[start - 4..start].copy_from_slice(&((out.end - start) as u32).to_be_bytes());
         }
         let mut last = name;
         while !self.servers.is_empty() {
-            self.join_host(&mut last, most, out)?;
+            self.join_host(&mut last, out)?;
             let [type_and_ttl @ .., length] = *array::<7>(&mut self.servers)?;
-            out.put_slice(&type_and_ttl);
-            out.put_u16(length.into());
-            out.put_slice(self.own.split_off(..usize::from(length))?);
+            out.put(&type_and_ttl)?;
+            out.put(&[0, length])?;
+            out.put(self.own.split_off(..usize::from(length))?)?;
         }
-        self.own.is_empty().then_some(())
+        self.own.is_empty().then_some(out.end)
     }
 
     #[inline(always)]
-    fn join_signature(&mut self, out: &mut Vec<u8>) -> Option<()> {
+    fn join_signature(&mut self, out: &mut Writer) -> Option<()> {
         let [form] = *array(&mut self.shape)?;
-        out.put_u8(form);
+        out.put(&[form])?;
         if form == 0 {
             return Some(());
         }
         let lifetime = u32::from_be_bytes(*array(&mut self.shape)?);
         let expiration = u32::from_be_bytes(*array(&mut self.own)?);
-        out.put_u32(expiration.wrapping_sub(lifetime));
-        out.put_u32(expiration);
-        let (count, key_bytes) =
-            if form == 1 { (1, 0) } else { (array::<1>(&mut self.shape)?[0], 3) };
-        out.extend((key_bytes > 0).then_some(count));
+        out.put(&expiration.wrapping_sub(lifetime).to_be_bytes())?;
+        out.put(&expiration.to_be_bytes())?;
+        if form == 1 {
+            return out.put(array::<SIGNATURE_BYTES>(&mut self.own)?);
+        }
+        let [count] = *array(&mut self.shape)?;
+        out.put(&[count])?;
         for _ in 0..count {
-            out.put_slice(self.shape.split_off(..key_bytes)?);
-            out.put_slice(array::<SIGNATURE_BYTES>(&mut self.own)?);
+            out.put(array::<3>(&mut self.shape)?)?;
+            out.put(array::<SIGNATURE_BYTES>(&mut self.own)?)?;
         }
         Some(())
     }
 
     /// Appends a length byte and the next host. The `last` one lies in `out`.
     #[inline(always)]
-    fn join_host(&mut self, last: &mut Range<usize>, most: usize, out: &mut Vec<u8>) -> Option<()> {
+    fn join_host(&mut self, last: &mut Range<usize>, out: &mut Writer) -> Option<()> {
         let ([dropped], front) = (*array(&mut self.servers)?, short(&mut self.servers)?);
         let shared = last.end.min(last.start + usize::from(dropped))..last.end;
-        out.put_u8((front.len() + shared.len()).try_into().ok()?);
-        last.start = out.len();
-        out.put_slice(front);
-        out.extend_from_within(shared);
-        last.end = out.len();
-        (out.len() <= most).then_some(())
+        out.put(&[(front.len() + shared.len()).try_into().ok()?])?;
+        last.start = out.end;
+        out.put(front)?;
+        out.repeat(shared)?;
+        last.end = out.end;
+        Some(())
+    }
+}
+
+/// Unlike a vector, it stays in registers while a leaf is put together from its dozens of fields.
+struct Writer<'a> {
+    bytes: &'a mut [u8],
+    end: usize,
+}
+
+impl Writer<'_> {
+    #[inline(always)]
+    fn put(&mut self, field: &[u8]) -> Option<()> {
+        copy_short(self.bytes.get_mut(self.end..)?.get_mut(..field.len())?, field);
+        self.end += field.len();
+        Some(())
+    }
+
+    /// Appends a part of what it has.
+    #[inline(always)]
+    fn repeat(&mut self, part: Range<usize>) -> Option<()> {
+        let (written, rest) = self.bytes.split_at_mut_checked(self.end)?;
+        copy_short(rest.get_mut(..part.len())?, written.get(part.clone())?);
+        self.end += part.len();
+        Some(())
+    }
+}
+
+/// As `copy_from_slice`, whose call takes longer than copying a label.
+#[inline(always)]
+fn copy_short(to: &mut [u8], from: &[u8]) {
+    #[inline(always)]
+    fn both_ends<const WIDTH: usize>(to: &mut [u8], from: &[u8]) {
+        let last = from.len() - WIDTH;
+        to[..WIDTH].copy_from_slice(&from[..WIDTH]);
+        to[last..][..WIDTH].copy_from_slice(&from[last..][..WIDTH]);
+    }
+    match from.len() {
+        0 => {}
+        1 => to[0] = from[0],
+        2..4 => both_ends::<2>(to, from),
+        4..8 => both_ends::<4>(to, from),
+        8..16 => both_ends::<8>(to, from),
+        16..=32 => both_ends::<16>(to, from),
+        _ => to.copy_from_slice(from),
     }
 }
 

@@ -288,27 +288,22 @@ impl Bucket {
         })
     }
 
-    /// Appends the entries that lie in a packed segment, for [`Self::entries_with`]. Each is its
-    /// [row](row) and its value.
-    pub fn unpack(&self, out: &mut Vec<u8>) {
+    /// Writes the entries that lie in a packed segment, for [`Self::entries_with`], and takes their room off
+    /// the front of `out`. Each is its [row](row) and its value.
+    pub fn unpack(&self, out: &mut &mut [u8]) {
         let mut known = None;
         for index in (0..self.len()).filter(|_| self.unpacked_bytes() > 0) {
             let known_key = known.take().filter(|_| matches!(self, Bucket::Packed { .. }));
             let Some(origin @ (mapping, record)) = self.origin(index) else { continue };
-            let start = out.len();
-            out.extend(row(&known_key.unwrap_or_else(|| self.key(index)), 0));
-            match mapping.whole(record) {
-                Some((_, value)) => out.extend_from_slice(value),
-                None => {
-                    mapping.unpack_into(record, known.insert(self.key_after(index, origin)), out)
-                }
-            }
-            let length = (out.len() - start - size_of::<Row>()) as u32;
-            out[start + size_of::<Key>()..][..4].copy_from_slice(&length.to_le_bytes());
+            let key = known_key.unwrap_or_else(|| self.key(index));
+            let next = || *known.insert(self.key_after(index, origin));
+            let length = mapping.unpack_into(record, next, &mut out[size_of::<Row>()..]);
+            let own = out.split_off_mut(..size_of::<Row>() + length).expect("it was written");
+            own[..size_of::<Row>()].copy_from_slice(&row(&key, length));
         }
     }
 
-    /// The most that [`Self::unpack`] appends.
+    /// The most that [`Self::unpack`] writes.
     pub fn unpacked_bytes(&self) -> usize {
         match self {
             Bucket::Heap { .. } | Bucket::Mapped { .. } => 0,

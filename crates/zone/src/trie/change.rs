@@ -128,12 +128,12 @@ impl<'a> Batch<'a> {
         let (mut children, mut unpacked) = (Vec::with_capacity(self.targets.len()), Vec::new());
         (-3..0).for_each(|at| self.look_ahead(at));
         for targets in self.targets.chunks(BUCKETS_AT_ONCE) {
-            unpacked.clear();
-            unpacked
-                .reserve(targets.iter().flat_map(|it| it.bucket).map(Bucket::unpacked_bytes).sum());
+            let bytes = targets.iter().flat_map(|it| it.bucket).map(Bucket::unpacked_bytes).sum();
+            unpacked.resize(unpacked.len().max(bytes), 0);
+            let mut room = &mut unpacked[..];
             for (target, at) in targets.iter().zip(children.len() as isize..) {
                 self.look_ahead(at);
-                target.bucket.inspect(|it| it.unpack(&mut unpacked));
+                target.bucket.inspect(|it| it.unpack(&mut room));
             }
             unhashed.add(targets, &unpacked, scheme, &mut children);
         }

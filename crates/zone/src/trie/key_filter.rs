@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use super::Key;
+use super::{Key, bucket::as_numbers};
 
 /// So at most one absent key in this many passes. A new filter has twice as many, to grow into.
 const BITS_PER_KEY: usize = 16;
@@ -37,7 +37,7 @@ impl KeyFilter {
 
     /// Keys of the books are no hashes, and may differ only at either end.
     fn place(&self, key: &Key) -> (usize, u64) {
-        let hash = foldhash::quality::FixedState::default().hash_one(key);
+        let hash = foldhash::quality::FixedState::default().hash_one(as_numbers(key));
         let bit = ((u128::from(hash) * (64 * self.0.len()) as u128) >> 64) as usize;
         (bit / 64, 1 << (bit % 64))
     }

@@ -20,12 +20,10 @@ use bytes::{BufMut, Bytes};
 
 use super::Key;
 use super::bucket::{Entry, as_numbers};
-use crate::leaf::pack::{Pieces, put_varint, varint};
+use crate::leaf::pack::{MAX_PACKED_BYTES, Pieces, put_varint, varint};
 
 const HEAD_BYTES: usize = 12;
 const CHECKED: &str = "each record was checked when the segment was decoded";
-/// Room for a key and a delegation with a DS and four servers.
-const USUAL_BYTES: usize = 448;
 
 /// So many entries are checked and then hashed, while they are in the processor's cache. It is a
 /// multiple of the lanes in which hashes are made.
@@ -145,6 +143,7 @@ impl Mapping {
         let mut marks = [marks_of(self.table(0))?, marks_of(self.table(1))?];
         let (count, mut room) = (self.rows().len(), Pieces::default());
         let (mut keys, mut values, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        let mut joined = [0; MAX_PACKED_BYTES];
         for first in (0..count).step_by(BATCH_ENTRIES) {
             let batch = first..count.min(first + BATCH_ENTRIES);
             // These hashes do not wait for each other.
@@ -164,7 +163,8 @@ impl Mapping {
                         let (pieces, [shapes, all_servers]) =
                             (self.pieces(offsets, own)?, &mut marks);
                         let marks = [shapes.get_mut(shape)?, all_servers.get_mut(servers)?];
-                        pieces.join(next?, &mut values)?;
+                        let length = pieces.join(next?, &mut joined)?;
+                        values.put_slice(&joined[..length]);
                         let (value, least) = (&values[start..], Mark::min(*marks[0], *marks[1]));
                         let mark = if pieces.is_plain(value) { Mark::Plain } else { Mark::Used };
                         if mark.min(least) != Mark::Plain {
@@ -210,17 +210,23 @@ impl Mapping {
     /// `head`, and then the value of any other record. `next` is the key of the record after it.
     #[inline]
     pub fn unpack(&self, index: usize, head: &[u8], next: &Key) -> Vec<u8> {
-        let mut out = Vec::with_capacity(USUAL_BYTES);
-        out.put_slice(head);
-        self.unpack_into(index, next, &mut out);
-        out
+        let mut value = [0; MAX_PACKED_BYTES];
+        let length = self.unpack_into(index, || *next, &mut value);
+        [head, &value[..length]].concat()
     }
 
-    /// Appends that value.
+    /// Writes the value of any record to the start of `out`, which has room, and gives its length.
     #[inline]
-    pub fn unpack_into(&self, index: usize, next: &Key, out: &mut Vec<u8>) {
-        let Some(Record::Split(offsets, own)) = self.record(index) else { panic!("{CHECKED}") };
-        self.pieces(offsets, own).and_then(|it| it.join(next, out)).expect(CHECKED);
+    pub fn unpack_into(&self, index: usize, next: impl FnOnce() -> Key, out: &mut [u8]) -> usize {
+        match self.record(index).expect(CHECKED) {
+            Record::Whole(_, value) => {
+                out[..value.len()].copy_from_slice(value);
+                value.len()
+            }
+            Record::Split(offsets, own) => {
+                self.pieces(offsets, own).and_then(|it| it.join(&next(), out)).expect(CHECKED)
+            }
+        }
     }
 
     /// The bytes of some records, and about those of the next one's name.
