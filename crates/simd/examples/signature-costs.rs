@@ -7,7 +7,7 @@ use septet_simd::{Signed, verify_each};
 use std::time::Instant;
 
 /// They sign in turn, so that their tables do not stay in the processor's nearer caches.
-const KEYS: usize = 400;
+const KEYS: usize = 3_000;
 
 fn main() {
     let keys = Vec::from_iter((0..KEYS).map(|_| SigningKey::from_bytes(&rand::random())));
@@ -15,7 +15,7 @@ fn main() {
         let message: [u8; 250] = rand::random();
         (key.verifying_key().to_bytes(), message, key.sign(&message).to_bytes())
     };
-    let made = Vec::from_iter(keys.iter().cycle().take(12 * KEYS).map(sign));
+    let made = Vec::from_iter(keys.iter().cycle().take(4 * KEYS).map(sign));
     let signed = made.iter().map(|(key, message, signature)| Signed { key, message, signature });
     let signed = Vec::from_iter(signed);
     for count in [64, 8, 4, 3, 2, 1] {

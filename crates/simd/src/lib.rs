@@ -68,7 +68,7 @@ impl Signed<'_> {
 /// The verdict of [`Signed::verify`] on each signature. This is no batch verification: each has its
 /// own equation, so a forgery slows no other, and no verdict depends on chance.
 ///
-/// Keys that sign often get a table, which makes their checks faster. All tables take up to 48 MiB.
+/// Keys that sign often get a table, which makes their checks faster. All tables take up to 78 MiB.
 pub fn verify_each(signatures: &[Signed]) -> Vec<bool> {
     let Some(simd) = Simd::get().filter(|it| it.is_avx512() || signatures.len() >= MIN_SIGNATURES)
     else {
@@ -83,20 +83,22 @@ pub fn verify_each(signatures: &[Signed]) -> Vec<bool> {
         }
     }
     let with = if with.is_empty() { Vec::new() } else { simd.verify_by_tables(&with) };
-    let mut verdicts = [verify_without_tables(simd, &without), with].map(Vec::into_iter);
+    let mut verdicts =
+        [verify_without_tables(simd, &without, signatures.len() == 1), with].map(Vec::into_iter);
     tables.iter().filter_map(|table| verdicts[usize::from(table.is_some())].next()).collect()
 }
 
-fn verify_without_tables(simd: Simd, signatures: &[Signed]) -> Vec<bool> {
+fn verify_without_tables(simd: Simd, signatures: &[Signed], is_alone: bool) -> Vec<bool> {
     let mut verdicts = Vec::with_capacity(signatures.len());
     for group in signatures.chunks(LANES) {
         match simd.is_avx512() && group.len() >= MIN_SIGNATURES {
             true => verdicts.extend(&simd.verify(group)[..group.len()]),
             false => verdicts.extend(group.iter().map(Signed::verify)),
         }
+        let all = group.iter().zip(&verdicts[verdicts.len() - group.len()..]);
+        let good = all.filter_map(|(it, is_good)| is_good.then_some(it.key));
+        key_tables::note_miss(simd, good, is_alone);
     }
-    let good = signatures.iter().zip(&verdicts).filter(|(_, is_good)| **is_good);
-    good.for_each(|(signed, _)| key_tables::note_miss(simd, signed.key));
     verdicts
 }
 

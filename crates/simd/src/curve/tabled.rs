@@ -6,34 +6,71 @@ use super::{
 };
 use crate::{
     LANES,
-    table::{Entry, Table},
+    table::{Entry, OF_BASE, OF_KEY, Shape, Table},
 };
 use std::{
     arch::x86_64::{_MM_HINT_T0, _mm_prefetch},
     array::from_fn,
 };
 
-const SCALAR_BITS: usize = 256;
+/// The tables are in no cache, so their entries are fetched so many additions ahead.
+const AHEAD: usize = 3;
+const ADDITIONS: usize = OF_KEY.digits() + OF_BASE.digits();
 static NEUTRAL: Entry = [point::NEUTRAL, point::NEUTRAL, [0; 32]];
 
-/// The entries that one digit of each lane's scalar names, and the lanes in which it is negative.
-type Picked<'a> = ([&'a Entry; LANES], u8);
+/// One addition: the doublings before it, each lane's entry, and the lanes in which that is subtracted.
+type Step<'a> = (u32, [&'a Entry; LANES], u8);
+/// Each lane's table, and its reduced scalar.
+pub type Terms<'a> = ([&'a Table; LANES], &'a [[u8; 32]; LANES]);
+
+/// Appends the steps that multiply by tables of this shape. A digit of over half its range counts as
+/// negative, and carries one.
+#[inline(always)]
+fn plan<'a>(steps: &mut Vec<Step<'a>>, shape: Shape, (tables, scalars): Terms<'a>) {
+    let (Shape { bits, passes }, half) = (shape, shape.entries_in_row());
+    let (mut places, mut doublings) = ([0; ADDITIONS], 0);
+    for pass in (0..passes).rev() {
+        for digit in (pass..shape.digits()).step_by(passes) {
+            places[digit] = steps.len();
+            steps.push((std::mem::take(&mut doublings), [&NEUTRAL; LANES], 0));
+        }
+        doublings = bits as u32;
+    }
+    for (lane, (table, scalar)) in tables.iter().zip(scalars).enumerate() {
+        let (mut padded, mut carry) = ([0; 33], 0);
+        padded[..32].copy_from_slice(scalar);
+        for (digit, place) in places[..shape.digits()].iter().enumerate() {
+            let (byte, shift) = (digit * bits / 8, digit * bits % 8);
+            let word = usize::from(u16::from_le_bytes([padded[byte], padded[byte + 1]]));
+            let value = (word >> shift) % (2 * half) + carry;
+            carry = usize::from(value > half);
+            let size = value.min(2 * half - value);
+            let entry = &table.0[digit / passes * half + size.saturating_sub(1)];
+            let (_, entries, negative) = &mut steps[*place];
+            entries[lane] = std::hint::select_unpredictable(size == 0, &NEUTRAL, entry);
+            *negative |= (carry as u8) << lane;
+        }
+    }
+}
 
 vectorized! {
     /// Takes the same point in every lane.
-    pub fn table<const BITS: usize>(point: &Point) -> Table {
-        let (mut next, mut eightfold) = (Point::neutral(), *point);
-        next.add_multiple(&point.multiples(), [1, 2, 3, 4, 5, 6, 7, 8]);
-        eightfold.double(3);
-        let (groups_in_row, rows) = ((1 << (BITS - 1)) / LANES, SCALAR_BITS / BITS);
-        let mut groups = Vec::with_capacity(rows * groups_in_row);
-        for _ in 0..groups_in_row {
+    pub fn table(shape: Shape, point: &Point) -> Table {
+        let mut row = Point::neutral();
+        row.add_multiple(&point.multiples(), [1, 2, 3, 4, 5, 6, 7, 8]);
+        let groups_in_row = shape.entries_in_row() / LANES;
+        let mut groups = Vec::with_capacity(shape.rows() * groups_in_row);
+        for number in 0..shape.rows() {
+            if number > 0 {
+                row.double((shape.bits * shape.passes) as u32);
+            }
+            // The last lane has eight times the row's point.
+            let (mut next, eightfold) = (row, row.swap_lanes(7).first_lanes(1).sum_of_lanes());
             groups.push(next);
-            next.add(&eightfold);
-        }
-        for above in 0..(rows - 1) * groups_in_row {
-            next = groups[above];
-            groups.push(*next.double(BITS as u32));
+            for _ in 1..groups_in_row {
+                next.add(&eightfold);
+                groups.push(next);
+            }
         }
         Point::normalize(&mut groups);
         let mut entries = Vec::with_capacity(LANES * groups.len());
@@ -44,42 +81,29 @@ vectorized! {
         Table(entries)
     }
 
-    /// Adds each lane's reduced scalar times the point of its table.
-    pub fn add_products<const BITS: usize>(sum: &mut Point, tables: &[&Table; LANES], scalars: &[[u8; 32]; LANES]) {
-        let mut carries = [0; LANES];
-        // The tables are in no cache, so each row is fetched while the one before is added.
-        let mut next = pick::<BITS>(0, tables, scalars, &mut carries);
-        for row in 1..SCALAR_BITS / BITS {
-            add(sum, &std::mem::replace(&mut next, pick::<BITS>(row, tables, scalars, &mut carries)));
+    /// The sum of both products, in each lane. That of the base point comes last, as it is not doubled.
+    pub fn sum_of_products(of_keys: Terms, of_base: Terms) -> Point {
+        let (mut steps, mut sum) = (Vec::with_capacity(ADDITIONS), Point::neutral());
+        plan(&mut steps, OF_KEY, of_keys);
+        plan(&mut steps, OF_BASE, of_base);
+        steps[..AHEAD].iter().for_each(|step| fetch(step));
+        for (at, step) in steps.iter().enumerate() {
+            steps.get(at + AHEAD).into_iter().for_each(|step| fetch(step));
+            add(&mut sum, step);
         }
-        add(sum, &next);
+        sum
     }
 
-    /// A digit of over half its range counts as negative, and carries one. The last of a reduced
-    /// scalar never does.
-    fn pick<'a, const BITS: usize>(
-        row: usize,
-        tables: &[&'a Table; LANES],
-        scalars: &[[u8; 32]; LANES],
-        carries: &mut [usize; LANES],
-    ) -> Picked<'a> {
-        let (mut entries, mut negative, half) = ([&NEUTRAL; LANES], 0, 1 << (BITS - 1));
-        for lane in 0..LANES {
-            let bits = usize::from(scalars[lane][row * BITS / 8] >> (row * BITS % 8));
-            let digit = bits % (2 * half) + carries[lane];
-            carries[lane] = usize::from(digit > half);
-            negative |= u8::from(digit > half) << lane;
-            let size = digit.min(2 * half - digit);
-            let entry = &tables[lane].0[row * half + size.saturating_sub(1)];
-            entries[lane] = std::hint::select_unpredictable(size == 0, &NEUTRAL, entry);
+    fn fetch((_, entries, _): &Step) {
+        for entry in entries {
             for byte in [&entry[0][0], &entry[1][16], &entry[2][31]] {
                 _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast());
             }
         }
-        (entries, negative)
     }
 
-    fn add(point: &mut Point, (entries, negative): &Picked) {
+    fn add(point: &mut Point, (doublings, entries, negative): &Step) {
+        point.double(*doublings);
         let mut parts = [[[0; 32]; LANES]; 3];
         for (lane, entry) in entries.iter().enumerate() {
             [parts[0][lane], parts[1][lane], parts[2][lane]] = **entry;

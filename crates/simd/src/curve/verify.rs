@@ -8,7 +8,7 @@ use super::{
 use crate::{
     LANES, Signed,
     challenge::{self, Parts},
-    table::{BASE_BITS, KEY_BITS, Table},
+    table::{OF_BASE, OF_KEY, Table},
 };
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use std::sync::OnceLock;
@@ -43,20 +43,18 @@ vectorized! {
     /// The table of -A, unless no signature is valid under that key.
     pub fn table_of_key(key: &[u8; 32]) -> Option<Table> {
         let [(key, on_curve)] = Point::decompress(&[[*key; LANES]]);
-        (on_curve & !key.small_order_lanes() != 0).then(|| tabled::table::<KEY_BITS>(&key.neg()))
+        (on_curve & !key.small_order_lanes() != 0).then(|| tabled::table(OF_KEY, &key.neg()))
     }
 
     /// Each signature comes with the table of its key. All share one inversion.
     pub fn by_tables(signatures: &[(Signed, &Table)]) -> Vec<bool> {
         let base = [ED25519_BASEPOINT_COMPRESSED.0; LANES];
-        let base = BASE_TABLE.get_or_init(|| tabled::table::<BASE_BITS>(&Point::decompress(&[base])[0].0));
+        let base = BASE_TABLE.get_or_init(|| tabled::table(OF_BASE, &Point::decompress(&[base])[0].0));
         let (mut rs, mut valid) = (Vec::with_capacity(signatures.len().div_ceil(LANES)), Vec::new());
         for group in signatures.chunks(LANES) {
             let ([responses, challenges], reduced) = scalars(group.iter().map(|it| &it.0));
             let keys = std::array::from_fn(|lane| group[lane.min(group.len() - 1)].1);
-            let mut r = Point::neutral();
-            tabled::add_products::<BASE_BITS>(&mut r, &[base; LANES], &responses);
-            tabled::add_products::<KEY_BITS>(&mut r, &keys, &challenges);
+            let r = tabled::sum_of_products((keys, &challenges), ([base; LANES], &responses));
             valid.push(reduced & !r.small_order_lanes());
             rs.push(r);
         }
