@@ -133,7 +133,7 @@ impl Backoff {
 }
 
 async fn run(address: SocketAddr, patience: Duration, mut jobs: Receiver<Job>) {
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut was_silent) = (Backoff::default(), false);
     loop {
         let first = jobs.receive().await;
         if first.reply.is_closed() {
@@ -145,6 +145,10 @@ async fn run(address: SocketAddr, patience: Duration, mut jobs: Receiver<Job>) {
                 let ping_gap = MIN_PING_GAP.max(patience / PINGS_PER_PATIENCE) + dialled.elapsed();
                 let (mut connection, mut alarm) =
                     (Connection::new(stream, ping_gap, patience), pin!(None));
+                // A site that takes the call after a silence may only be busy, and each call adds to its work.
+                if was_silent {
+                    connection.first_gap = ping_gap.max(MAX_FIRST_GAP);
+                }
                 connection.admit(first, Instant::now());
                 let error = poll_fn(|context| {
                     let error = connection.serve(context, &mut jobs, alarm.as_mut()).err();
@@ -159,6 +163,7 @@ async fn run(address: SocketAddr, patience: Duration, mut jobs: Receiver<Job>) {
                 error
             }
         };
+        was_silent = error.kind() == ErrorKind::TimedOut;
         tracing::debug!(%address, %error, "no connection to the replica");
         if ever_answered {
             backoff = Backoff::default();

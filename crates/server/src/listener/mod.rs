@@ -34,6 +34,9 @@ use crate::hatch::{Caller, is_shortage};
 
 /// The wait after the system has run out of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// A connection that has had to make room keeps its descriptor until its task has been dropped. While so many
+/// wait for that, none is accepted. A stream of callers would otherwise use up all of the process's descriptors.
+const MAX_CLOSING: usize = 32;
 /// The limit on open files that [`Capacity::connections`] assumes: the one that a replica is given.
 const FULL_OPEN_FILES: u64 = 10_000;
 
@@ -97,12 +100,13 @@ impl Listener {
                 let mut polls = self.entrances.iter().map(|it| it.poll_caller(context));
                 polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
             });
+            let may_accept = self.tasks.len() < self.slots.len() + MAX_CLOSING;
             tokio::select! {
                 biased;
                 Some(ended) = self.tasks.join_next_with_id() => {
                     self.slots.remove(ended.map_or_else(|error| error.id(), |(id, ())| id));
                 }
-                accepted = accept => match accepted.and_then(|it| Ok((it.stream.peer_addr()?, it))) {
+                accepted = accept, if may_accept => match accepted.and_then(|it| Ok((it.stream.peer_addr()?, it))) {
                     Ok((from, caller)) => return (caller, from),
                     Err(error) if is_shortage(&error) => {
                         tracing::warn!(%error, "cannot accept over TCP; raise the limit on open files");
@@ -199,5 +203,29 @@ pub fn source_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 72 << 72).into(),
         v4 => v4,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn callers_wait_while_many_connections_are_yet_to_be_closed() {
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let call = |_| std::net::TcpStream::connect(port.local_addr().unwrap()).unwrap();
+        let _callers = Vec::from_iter((0..2 * MAX_CLOSING).map(call));
+        let capacity = Capacity { connections: 1, connections_per_source: 1, threads: 1 };
+        let mut listener = Listener::new(vec![Entrance::of_listener(port).unwrap()], capacity);
+        let (mut next, mut open) = (Some(listener.accept().await), 0);
+        // No other task runs meanwhile.
+        while let Some((stream, from)) = next {
+            listener.spawn(from.ip(), false, |_| std::future::pending().map(|()| drop(stream)));
+            (next, open) = (listener.accept().now_or_never(), open + 1);
+        }
+        assert_eq!(open, 1 + MAX_CLOSING);
+        listener.accept().await;
     }
 }

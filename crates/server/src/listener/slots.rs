@@ -51,6 +51,10 @@ impl Slots {
         Self { most, most_per_source, source_of, sources, by_load, changes: 0 }
     }
 
+    pub fn len(&self) -> usize {
+        self.source_of.len()
+    }
+
     /// Closes another connection first, if there is no room for this one.
     pub fn insert(&mut self, slot: Arc<Slot>, task: AbortHandle) {
         let address = slot.source;
