@@ -3,10 +3,10 @@
 //! A block decides thousands at once. So a task has one list for all of its verdicts, and no future or
 //! channel for each. See `journal/flat-batches.md`.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 
 use slab::Slab;
 
@@ -34,7 +34,7 @@ pub struct ReplyTo {
 
 #[derive(Default)]
 struct Mailbox {
-    replies: Vec<(usize, Reply)>,
+    replies: VecDeque<(usize, Reply)>,
     reader: Option<Waker>,
 }
 
@@ -43,7 +43,6 @@ pub(crate) struct Awaited<T> {
     /// By ticket.
     open: Slab<T>,
     mailbox: Arc<Mutex<Mailbox>>,
-    answered: VecDeque<(T, Reply)>,
 }
 
 impl From<Verdict> for Reply {
@@ -68,7 +67,7 @@ impl ReplyTo {
     fn post(&mut self, reply: impl FnOnce() -> Reply) {
         let Some(mailbox) = self.mailbox.take() else { return };
         let mut mailbox = lock(&mailbox);
-        mailbox.replies.push((self.ticket, reply()));
+        mailbox.replies.push_back((self.ticket, reply()));
         let reader = mailbox.reader.take();
         drop(mailbox);
         reader.into_iter().for_each(Waker::wake);
@@ -83,11 +82,11 @@ impl Drop for ReplyTo {
 
 impl<T> Awaited<T> {
     pub fn new() -> Self {
-        Self { open: Slab::new(), mailbox: Arc::default(), answered: VecDeque::new() }
+        Self { open: Slab::new(), mailbox: Arc::default() }
     }
 
     pub fn len(&self) -> usize {
-        self.open.len() + self.answered.len()
+        self.open.len()
     }
 
     pub fn insert(&mut self, update: T) -> ReplyTo {
@@ -96,38 +95,28 @@ impl<T> Awaited<T> {
 
     /// Gives them in the order of their replies. It also waits for updates that are inserted later.
     pub fn poll_next(&mut self, context: &Context) -> Poll<(T, Reply)> {
-        if self.answered.is_empty() {
-            ready!(self.fetch(Some(context.waker())));
+        let mut mailbox = lock(&self.mailbox);
+        let Some((ticket, reply)) = mailbox.replies.pop_front() else {
+            if !mailbox.reader.as_ref().is_some_and(|it| it.will_wake(context.waker())) {
+                mailbox.reader = Some(context.waker().clone());
+            }
+            return Poll::Pending;
+        };
+        let update = self.open.remove(ticket);
+        if self.open.is_empty() && self.open.capacity() > KEPT {
+            (self.open, mailbox.replies) = Default::default();
         }
-        let next = self.answered.pop_front().expect("some have been fetched");
-        if self.answered.is_empty() && self.answered.capacity() > KEPT {
-            self.answered = VecDeque::new();
-        }
-        Poll::Ready(next)
+        Poll::Ready((update, reply))
     }
 
     /// Those that have no reply yet get `verdict`, and never another.
     pub fn give_up(&mut self, verdict: &Verdict) {
-        let _ = self.fetch(None);
-        self.answered.extend(self.open.drain().map(|update| (update, verdict.clone().into())));
+        let mut replies = std::mem::take(&mut lock(&self.mailbox).replies);
+        let answered: HashSet<usize> = replies.iter().map(|(ticket, _)| *ticket).collect();
+        let others = self.open.iter().filter(|(ticket, _)| !answered.contains(ticket));
+        replies.extend(others.map(|(ticket, _)| (ticket, verdict.clone().into())));
         // Their tickets will be used again.
-        self.mailbox = Arc::default();
-    }
-
-    fn fetch(&mut self, reader: Option<&Waker>) -> Poll<()> {
-        let mut mailbox = lock(&self.mailbox);
-        if mailbox.replies.is_empty() {
-            if !mailbox.reader.as_ref().zip(reader).is_some_and(|(old, new)| old.will_wake(new)) {
-                mailbox.reader = reader.cloned();
-            }
-            return Poll::Pending;
-        }
-        let replies = mailbox.replies.drain(..);
-        self.answered.extend(replies.map(|(ticket, reply)| (self.open.remove(ticket), reply)));
-        if self.open.is_empty() && self.open.capacity() > KEPT {
-            (self.open, mailbox.replies) = Default::default();
-        }
-        Poll::Ready(())
+        self.mailbox = Arc::new(Mailbox { replies, reader: None }.into());
     }
 }
 

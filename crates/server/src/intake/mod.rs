@@ -85,6 +85,25 @@ pub struct Clerk<To> {
     loans: Option<Loans>,
 }
 
+/// What has become of the check of an update's signature.
+#[derive(PartialEq)]
+enum Check {
+    Usual,
+    /// The update was turned away for lack of room. A turn and a packet for each would cost far more than that.
+    Spared,
+    Failed,
+}
+
+impl Check {
+    fn behind(verdict: &Verdict) -> Self {
+        match (verdict.is_of_forgery(), verdict.lacks_room()) {
+            (true, _) => Self::Failed,
+            (false, true) => Self::Spared,
+            (false, false) => Self::Usual,
+        }
+    }
+}
+
 impl<To> Queue<To> {
     fn with_lobby<R>(&self, change: impl FnOnce(&mut Lobby<Waiting<To>>) -> R) -> R {
         let mut lobby = self.lobby.lock().unwrap_or_else(PoisonError::into_inner);
@@ -306,9 +325,9 @@ impl<To: Send + 'static> Clerk<To> {
                 end_turn_if_long().await;
                 continue;
             }
-            let (verdict, was_forged) = self.submit(waiting, place);
+            let (verdict, check) = self.submit(waiting, place);
             checked_alone.extend(verdict);
-            rest = self.give_way(was_forged).await;
+            rest = self.give_way(check).await;
         }
     }
 
@@ -338,12 +357,12 @@ impl<To: Send + 'static> Clerk<To> {
         submitted.insert(waiting, place, false).1.send(verdict.into());
     }
 
-    /// Gives the future that brings its verdict, if it needs one, and whether it is forged.
+    /// Gives the future that brings its verdict, if it needs one, and what is known of its check.
     fn submit(
         &self,
         waiting: Waiting<To>,
         place: Option<Place>,
-    ) -> (Option<impl Future<Output = ()> + use<To>>, bool) {
+    ) -> (Option<impl Future<Output = ()> + use<To>>, Check) {
         let (updates, mut submitted) = (&self.queue.updates, self.queue.submitted());
         if let Some(batches) = updates.batches().filter(|_| submitted.may_join_batch()) {
             let (message, reply) = submitted.insert(waiting, place, true);
@@ -351,35 +370,35 @@ impl<To: Send + 'static> Clerk<To> {
             batches.submit(message, reply);
             // Not before, or the next update could pass it.
             self.queue.submitted().queued -= 1;
-            return (None, false);
+            return (None, Check::Usual);
         }
         drop(submitted);
         let was_first = !updates.is_copy(&waiting.message);
         let mut verdict = updates.submit(waiting.message.clone());
         if let Some(verdict) = verdict.as_mut().now_or_never() {
-            let is_forged = verdict.is_of_forgery();
+            let check = Check::behind(&verdict);
             self.answer(waiting, place, verdict);
-            return (None, is_forged);
+            return (None, check);
         }
         let mut submitted = self.queue.submitted();
         submitted.queued -= 1;
         let (_, reply) = submitted.insert(waiting, place, was_first);
-        (Some(verdict.map(move |verdict| reply.send(Reply { verdict, was_first }))), false)
+        (Some(verdict.map(move |verdict| reply.send(Reply { verdict, was_first }))), Check::Usual)
     }
 
     /// After a signature check, since queries share this thread. Gives the rest that is due besides.
-    async fn give_way(&self, was_forged: bool) -> Option<BoxFuture<'static, ()>> {
+    async fn give_way(&self, check: Check) -> Option<BoxFuture<'static, ()>> {
         let (is_in_rush, is_proven, has_one_sender) = {
             let submitted = self.queue.submitted();
             (submitted.is_in_rush(), submitted.proven.is_some(), submitted.standing.is_some())
         };
         if is_in_rush {
             end_turn_in_rush().await
-        } else if is_proven {
+        } else if is_proven || check == Check::Spared {
             end_turn_if_long().await
         } else {
             end_turn().await
         }
-        (was_forged && has_one_sender).then(|| sleep(REST_AFTER_FORGERY).boxed())
+        (check == Check::Failed && has_one_sender).then(|| sleep(REST_AFTER_FORGERY).boxed())
     }
 }
