@@ -11,7 +11,7 @@ use super::{
 use crate::{
     dates::Dates,
     hooks::VoterHooks,
-    mempool::{Fingerprint, Held, Mempool, fingerprint},
+    mempool::{Fingerprint, Held, Mempool, Proposed, fingerprint},
     vote_gate::VoteGate,
     votes::{Finalizations, Scheme},
 };
@@ -39,12 +39,7 @@ use septet_protocol::{
     pacemaker::{Event, Obstacle, limits},
 };
 use septet_zone::trie::Hash;
-use std::{
-    collections::{BTreeSet, HashSet},
-    pin::pin,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// A replica stops voting when ordering has run this far ahead of its seals, which bounds the
@@ -302,7 +297,7 @@ impl<E: Runtime> Inner<E> {
     /// What a child of `parent` may leave out. Rule: every genuine update in a block that wins
     /// votes gets an outcome. A block that is dropped or void is nobody's ancestor, so its updates
     /// are proposed again at once.
-    fn proposed(&self, parent: Hash) -> HashSet<Fingerprint> {
+    fn proposed(&self, parent: Hash) -> Proposed {
         let mut proposed = Vec::<Fingerprint>::new();
         for held in self.ancestors(parent, self.mempool.settled_height()) {
             proposed.extend(held.fingerprints.iter().chain(&held.notices));
@@ -310,7 +305,7 @@ impl<E: Runtime> Inner<E> {
             proposed.extend(held.block.mandates.iter().map(|it| fingerprint(&encode(it))));
             proposed.extend(held.block.hellos.iter().map(|it| fingerprint(it)));
         }
-        HashSet::from_iter(proposed)
+        Proposed::from_iter(proposed)
     }
 
     /// Judges the block's place and time, and the limits on its updates. All else that it carries

@@ -47,6 +47,14 @@ struct Screened {
     known: Option<Verified>,
 }
 
+/// What earlier checks have shown of an update's bytes.
+enum Known {
+    Nothing,
+    InPool(Verified),
+    /// It has been in the pool.
+    SignedBy([u8; 32]),
+}
+
 impl Mempool {
     /// Takes an update from a client. It waits unchecked, unless [`Self::check_waiting`] follows.
     pub fn submit(&self, bytes: Bytes, sender: ReplyTo, now_ms: u64) {
@@ -189,7 +197,13 @@ impl Mempool {
         fingerprints: Vec<Fingerprint>,
         source: Source,
     ) -> Vec<Option<Answer>> {
-        let (exposed, known) = self.find_all(&fingerprints);
+        let (exposed, known) = self.pool.with(|pool| {
+            let recall = |it| match pool.find(it) {
+                Some(update) => Known::InPool(update),
+                None => pool.answered.signer_of(it).map_or(Known::Nothing, Known::SignedBy),
+            };
+            (pool.exposed.clone(), fingerprints.iter().map(recall).collect())
+        });
         let checked = self.check_all(&mut updates, known, exposed.as_deref(), source);
         let (now, mut turned_away) = (self.node.meter.now(), Vec::new());
         let answers = self.pool.update(|pool| {
@@ -199,6 +213,12 @@ impl Mempool {
             let all = updates.into_iter().zip(fingerprints).zip(checked);
             let enter = |((Unchecked { mut waiter, .. }, fingerprint), checked): (_, Checked)| {
                 let enter = |(update, owner)| {
+                    // All of a batch were screened before any had entered. Only now are they known
+                    // to be genuine, so only now may they count against each other.
+                    let source = if waiter.is_some() { Source::Client } else { source };
+                    if !pool.queue.admits(owner, source) && !pool.index.contains_key(&fingerprint) {
+                        return Err(Err(Unknown::OverShare));
+                    }
                     waiter.iter_mut().for_each(|it| it.owner = Some(Owner(owner)));
                     let new = Pending::new(update, fingerprint, owner);
                     let came_overdue = source == Source::Overdue;
@@ -214,11 +234,11 @@ impl Mempool {
         answers
     }
 
-    /// Checks the signatures, and all that `exposed` has to say. Those in the pool are `known`.
+    /// Checks the signatures, and all that `exposed` has to say.
     fn check_all(
         &self,
         updates: &mut [Unchecked],
-        known: Vec<Option<Verified>>,
+        known: Vec<Known>,
         exposed: Option<&State>,
         source: Source,
     ) -> Vec<Checked> {
@@ -226,18 +246,30 @@ impl Mempool {
             return vec![Err(Err(Unknown::NotReady)); updates.len()];
         };
         let is_out_of_memory = self.is_out_of_memory();
-        let new = updates.iter().zip(&known).filter(|(_, known)| known.is_none());
+        let new = updates.iter().zip(&known).filter(|(_, it)| !matches!(it, Known::InPool(_)));
         let origin = &self.node.cluster.origin;
         let mut parsed =
             Request::parse_each(new.map(|(it, _)| it.bytes.clone()), origin).into_iter();
-        let screen = |(update, known): (&mut Unchecked, Option<Verified>)| {
+        let screen = |(update, known): (&mut Unchecked, Known)| {
+            let (known, signer) = match known {
+                Known::Nothing => (None, None),
+                Known::InPool(update) => (Some(update), None),
+                Known::SignedBy(key) => (None, Some(key)),
+            };
             let request =
                 known.as_ref().map(|it| Ok(it.request().clone())).or_else(|| parsed.next());
             let request =
                 request.expect("each new one has one").map_err(|refusal| Ok(Err(refusal)))?;
             let obstacle =
                 (is_out_of_memory && !request.only_deletes()).then_some(Unknown::OutOfMemory);
-            self.screen((request, known), &mut update.waiter, exposed, obstacle, source)
+            let screened =
+                self.screen((request, known), &mut update.waiter, exposed, obstacle, source)?;
+            let outcome =
+                signer.and_then(|key| Some((exposed.outcome_and_key(&screened.request)?, key)));
+            match outcome {
+                Some(((outcome, key), signer)) if key == signer => Err(Ok(outcome)),
+                _ => Ok(screened),
+            }
         };
         let screened: Vec<_> = updates.iter_mut().zip(known).map(screen).collect();
         let new = screened.iter().flatten().filter(|it| it.known.is_none());

@@ -1,9 +1,11 @@
 //! Which updates a leader puts into its block, and what a voter asks of another's.
 
 use super::{
-    Fingerprint, Held, Mempool,
+    Fingerprint, Held, Mempool, Proposed,
     fairness::QUANTUM_US,
-    fingerprint, notice_fingerprint,
+    fingerprint,
+    held::Summary,
+    notice_fingerprint,
     overdue::beside_overdue_us,
     pool::{ExecutedBlock, Pool},
     response::{judge, may_be_signed_by},
@@ -13,12 +15,13 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use septet_ledger::{
-    Block, BlockLimits, Capacity, Decided, Flaw, Level, Site, State, operators::Mandate,
-    update::Request,
+    Block, BlockLimits, Capacity, Decided, Flaw, Level, Site, State,
+    operators::Mandate,
+    update::{Request, Verified},
 };
 use septet_protocol::encode;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
@@ -26,6 +29,7 @@ use std::{
 pub(super) const NOTICE_BYTES: usize = Block::MAX_NOTICE_BYTES;
 /// A voter checks unknown signatures at random, until so many were good or more were forged.
 const SPOT_CHECKS: usize = 8;
+const PARSED_AT_ONCE: usize = 32;
 /// While a block has less than this, it takes the updates of registrars with little waiting even if the
 /// window is full. Other registrars could otherwise keep it full, and them out.
 const RESERVED_US: u32 = 100_000;
@@ -46,7 +50,7 @@ impl Mempool {
     pub fn fill(
         &self,
         block: &mut Block,
-        proposed: &HashSet<Fingerprint>,
+        proposed: &Proposed,
         parent_time_ms: u64,
         own_us: u32,
     ) -> u64 {
@@ -105,17 +109,21 @@ impl Mempool {
             return Err(Flaw::Level);
         }
         self.try_check_waiting();
-        let ((exposed, known), origin) =
-            (self.find_all(&held.fingerprints), &self.node.cluster.origin);
+        let (exposed, known) = self.find_all(&held.fingerprints);
         let mut limits = self.limits_at(held.block.time_ms).beside(held.block.batch_cost_us());
+        let mut parsed = self.parse_unknown(held, &known);
         let mut unchecked = Vec::new();
-        for (bytes, known) in held.block.updates.iter().zip(known) {
+        for known in &known {
             match known {
                 Some(update) => limits.add(update.request())?,
-                None => unchecked.push(limits.add_bytes(bytes, origin)?),
+                None => {
+                    unchecked.push(parsed.next().flatten().ok_or(Flaw::Malformed)?);
+                    limits.add(&unchecked[unchecked.len() - 1])?;
+                }
             }
         }
-        held.cost_us.get_or_init(|| limits.cost_us());
+        let all = known.iter().flatten().map(Verified::request).chain(&unchecked);
+        held.summary.get_or_init(|| Summary::of(&held.block, all));
         match exposed.is_some_and(|exposed| is_mostly_forged(unchecked, &exposed, rng)) {
             true => Err(Flaw::Forgeries),
             false => Ok(()),
@@ -132,17 +140,34 @@ impl Mempool {
 
     /// What a block that has won votes costs a replica at most.
     pub fn cost_us(&self, held: &Held) -> u32 {
-        *held.cost_us.get_or_init(|| {
-            let known = self.pool.with(|pool| {
-                Vec::from_iter(held.fingerprints.iter().map(|it| Some(pool.index.get(it)?.cost_us)))
-            });
-            let cost_us = |(bytes, known): (&Bytes, Option<u32>)| {
-                let parse = || Request::parse(bytes.clone(), &self.node.cluster.origin).ok();
-                known.or_else(|| Some(parse()?.cost_us()))
-            };
-            let updates = held.block.updates.iter().zip(known).filter_map(cost_us);
-            updates.fold(held.block.batch_cost_us(), u32::saturating_add)
+        self.summary(held).cost_us
+    }
+
+    pub(super) fn summary<'a>(&self, held: &'a Held) -> &'a Summary {
+        held.summary.get_or_init(|| {
+            let known = self.checked(held);
+            let parsed = Vec::from_iter(self.parse_unknown(held, &known).flatten());
+            Summary::of(&held.block, known.iter().flatten().map(Verified::request).chain(&parsed))
         })
+    }
+
+    /// The updates of a block that are not `known`, in their order. A malformed one gives nothing. They are
+    /// parsed a few at a time, since a hostile block may be far over its limits.
+    fn parse_unknown(
+        &self,
+        held: &Held,
+        known: &[Option<Verified>],
+    ) -> impl Iterator<Item = Option<Request>> {
+        let unknown = held.block.updates.iter().zip(known).filter(|(_, known)| known.is_none());
+        let mut unknown = unknown.map(|(bytes, _)| bytes.clone()).peekable();
+        let some = move || {
+            unknown.peek()?;
+            Some(Request::parse_each(
+                unknown.by_ref().take(PARSED_AT_ONCE),
+                &self.node.cluster.origin,
+            ))
+        };
+        std::iter::from_fn(some).flatten().map(Result::ok)
     }
 
     fn updates_us(&self, held: &Held) -> u32 {
@@ -172,13 +197,13 @@ impl Pool {
     /// [overdue](super::overdue) ones go first. While any is left, the others get only a small part.
     pub(super) fn choose(
         &mut self,
-        proposed: &HashSet<Fingerprint>,
+        proposed: &Proposed,
         signers: Signers,
         mut limits: BlockLimits,
         mut room_us: u32,
     ) -> Vec<Bytes> {
         let mut in_flight = self.in_flight(proposed, signers);
-        let (mut chosen, mut overdue, mut used_us) = (Vec::new(), HashSet::new(), 0);
+        let (mut chosen, mut overdue, mut used_us) = (Vec::new(), Proposed::default(), 0);
         for pending in self.overdue(proposed, limits.time_ms()) {
             let request = pending.update.request();
             let with_it_us = used_us + request.cost_us();
@@ -199,7 +224,8 @@ impl Pool {
             overdue.insert(pending.fingerprint);
         }
         let mut walk = self.queue.walk(signers.now);
-        while let Some(due) = walk.next() {
+        while let Some(due) = walk.next().filter(|_| used_us < RESERVED_US || !in_flight.is_full())
+        {
             let (pending, is_modest) = (&self.pending[&due.arrival], due.queue_us < QUANTUM_US);
             let is_reserved = match is_modest {
                 true => used_us < RESERVED_US,
@@ -258,11 +284,7 @@ impl Pool {
 
     /// Rule: only genuine work counts, which is what has an outcome or waits here for one. So no
     /// forgery or replay in a hostile leader's block takes room from the blocks after it.
-    pub(super) fn in_flight(
-        &mut self,
-        proposed: &HashSet<Fingerprint>,
-        signers: Signers,
-    ) -> InFlight {
+    pub(super) fn in_flight(&mut self, proposed: &Proposed, signers: Signers) -> InFlight {
         let are_behind = self.are_behind(signers);
         let waiting = proposed.iter().filter_map(|f| self.index.get(f));
         let unexecuted = waiting.filter(|pending| !pending.is_decided);

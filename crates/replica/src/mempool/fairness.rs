@@ -309,9 +309,14 @@ impl FairQueue {
 
     /// Whether the update had come by `then`, and was due, by the same estimate.
     pub fn was_due(&self, owner: u32, arrival: u64, then: Duration) -> bool {
-        let waiting = self.queues.get(&owner).and_then(|it| it.waiting.get(it.find(arrival)?));
-        waiting.is_some_and(|it| it.came_at <= then)
+        self.came_at(owner, arrival).is_some_and(|at| at <= then)
             && self.rank_if_due(owner, arrival, then).is_some()
+    }
+
+    /// When the update came, if it is still here.
+    pub fn came_at(&self, owner: u32, arrival: u64) -> Option<Duration> {
+        let queue = self.queues.get(&owner)?;
+        Some(queue.waiting[queue.find(arrival)?].came_at)
     }
 
     /// When a rate that is taken until `paid_at` begins to cover `update`, unless that is after `now`.

@@ -6,12 +6,13 @@
 use super::{
     fairness::{Due, QUANTUM_US, Rank},
     gossiped::Gossiped,
-    pool::Pool,
+    pool::{Pending, Pool},
 };
 use bytes::Bytes;
 use septet_protocol::timing::{GOSSIP_AGAIN_MS, GOSSIP_AHEAD};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -24,6 +25,8 @@ const CROWDED_UPDATES: usize = 1_000;
 const CROWDED_GOSSIP_MS: u64 = 50;
 /// The same with so many, unless one was sent to this site alone.
 const BUSY_UPDATES: usize = 20;
+/// A look at each of so many, in their order of arrival, costs less than ranking the first of them.
+const SCANNED: RangeInclusive<usize> = 128..=16 * CROWDED_UPDATES;
 
 impl Pool {
     /// The updates to pass on now. One whose sender asks every site is passed on only when it has
@@ -35,8 +38,17 @@ impl Pool {
         }
         let paid_ms = now_ms.saturating_sub(std::mem::replace(owed_at_ms, now_ms)) as usize;
         *owed_bytes = owed_bytes.saturating_sub(paid_ms.saturating_mul(GOSSIP_BYTES_PER_MS));
-        if now_ms < self.gossiped.only_news_until_ms && !self.gossiped.has_news() {
-            return Vec::new();
+        if !self.gossiped.has_news() {
+            if now_ms < self.gossiped.only_news_until_ms {
+                return Vec::new();
+            }
+            let might_go = |(arrival, pending)| {
+                self.might_go(arrival, pending, now_ms, now.saturating_sub(patience))
+            };
+            if SCANNED.contains(&self.pending.len()) && !self.pending.since(0).any(might_go) {
+                self.gossiped.only_news_until_ms = now_ms + CROWDED_GOSSIP_MS;
+                return Vec::new();
+            }
         }
         let front = self.front_of_queue(now_ms, now + GOSSIP_AHEAD);
         if front.len() > BUSY_UPDATES {
@@ -50,7 +62,7 @@ impl Pool {
             let is_untold = pending.asked_at.is_some() && pending.told_ms.is_none();
             let going = untold.entry(soon.owner).or_default();
             going.extend(is_untold.then_some(soon.arrival));
-            let is_sent_to_all = pending.waiters.iter().all(|waiter| waiter.wants_signature);
+            let is_sent_to_all = pending.is_sent_to_all();
             let may_go = match pending.told_ms {
                 None => !is_sent_to_all || pending.gossip_at_ms <= now_ms,
                 // Only a registrar's first updates go again. The rest wait for room, not for news.
@@ -70,6 +82,16 @@ impl Pool {
             self.add_news(&mut gossip, now_ms, now + GOSSIP_AHEAD);
         }
         gossip
+    }
+
+    /// False for the usual update, which was sent to all sites, and is in a block or came after `old`.
+    fn might_go(&self, arrival: u64, pending: &Pending, now_ms: u64, old: Duration) -> bool {
+        let is_old = || self.queue.came_at(pending.owner, arrival).is_some_and(|at| at <= old);
+        !pending.is_sent_to_all()
+            || pending.gossip_at_ms <= now_ms
+                && !pending.waiters.is_empty()
+                && !self.queue.is_overloaded()
+                && is_old()
     }
 
     /// The first of the updates that are due by `soon`: enough to be a crowd without those that are

@@ -1,7 +1,10 @@
 //! A block as the stages pass it on.
 
 use super::{Fingerprint, notice_fingerprint};
-use septet_ledger::{Block, update::acknowledgment};
+use septet_ledger::{
+    Block,
+    update::{Request, acknowledgment},
+};
 use septet_zone::trie::Hash;
 use std::{
     sync::{Arc, OnceLock},
@@ -20,8 +23,23 @@ pub struct Held {
     /// When this replica first kept it, and when it knew it to be finalized.
     pub kept_at: OnceLock<Duration>,
     pub finalized_at: OnceLock<Duration>,
+    pub(super) summary: OnceLock<Summary>,
+}
+
+/// What is kept from reading a block's updates.
+pub(super) struct Summary {
     /// See [`Mempool::cost_us`](crate::mempool::Mempool::cost_us).
-    pub cost_us: OnceLock<u32>,
+    pub cost_us: u32,
+    /// Those that [may be made twice](Request::may_be_made_twice).
+    pub stock: Vec<Request>,
+}
+
+impl Summary {
+    pub fn of<'a>(block: &Block, updates: impl Iterator<Item = &'a Request> + Clone) -> Self {
+        let costs_us = updates.clone().map(Request::cost_us);
+        let cost_us = costs_us.fold(block.batch_cost_us(), u32::saturating_add);
+        Self { cost_us, stock: updates.filter(|it| it.may_be_made_twice()).cloned().collect() }
+    }
 }
 
 impl Held {
@@ -38,7 +56,7 @@ impl Held {
     /// For a caller that has found the updates by their `fingerprints`.
     pub fn with_fingerprints(block: Arc<Block>, fingerprints: Vec<Fingerprint>) -> Arc<Self> {
         let notices = block.notices.iter().map(notice_fingerprint).collect();
-        let (digest, (kept_at, finalized_at, cost_us)) = (block.digest(), Default::default());
+        let (digest, (kept_at, finalized_at, summary)) = (block.digest(), Default::default());
         let bytes = borsh::object_length(&block).unwrap_or(Block::MAX_BYTES);
         Arc::new(Self {
             digest,
@@ -47,7 +65,7 @@ impl Held {
             notices,
             kept_at,
             finalized_at,
-            cost_us,
+            summary,
             block,
         })
     }

@@ -3,6 +3,7 @@
 
 mod ack_signer;
 mod admission;
+mod answered;
 mod arrivals;
 mod content;
 mod copies;
@@ -55,6 +56,7 @@ use septet_protocol::{
 use septet_server::{Reply, Verdict, View};
 use septet_zone::trie::Hash;
 use std::{
+    collections::HashSet,
     mem::take,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -74,6 +76,9 @@ const MAX_GOSSIP_UPDATES: usize = MAX_GOSSIP_BYTES / 64;
 /// Names an update by all of its bytes, its signature too: a forged copy is another update.
 /// Acknowledgments name it in the same way.
 pub type Fingerprint = Hash;
+
+/// What some blocks hold. Nothing may depend on its order, which differs between two runs of one seed.
+pub type Proposed = HashSet<Fingerprint, foldhash::fast::RandomState>;
 
 pub fn fingerprint(bytes: &[u8]) -> Fingerprint {
     acknowledgment::digest(bytes)

@@ -2,6 +2,7 @@
 
 use super::{
     Fingerprint,
+    answered::Answered,
     arrivals::Arrivals,
     copies::Copies,
     fairness::FairQueue,
@@ -47,6 +48,7 @@ pub struct Pool {
     /// Never iterated, since its order would differ between two runs of one seed.
     pub index: HashMap<Fingerprint, Indexed, RandomState>,
     pub(super) by_id: Copies,
+    pub(super) answered: Answered,
     /// By height: the blocks that are executed and not yet exposed.
     pub(super) decided: BTreeMap<u64, ExecutedBlock>,
     /// Rises whenever a waiting leader may have something new to propose.
@@ -78,8 +80,6 @@ pub struct Indexed {
     pub cost_us: u32,
     /// It has an outcome, which is not yet exposed, and has left the fair queue.
     pub is_decided: bool,
-    /// See [`Request::may_be_made_twice`].
-    pub is_stock: bool,
 }
 
 pub struct Pending {
@@ -156,6 +156,11 @@ impl Pending {
         }
     }
 
+    /// Whether none of its senders asks this site alone.
+    pub fn is_sent_to_all(&self) -> bool {
+        self.waiters.iter().all(|waiter| waiter.wants_signature)
+    }
+
     /// What each of its senders is to be told.
     pub fn answered(self, answer: Answer) -> impl Iterator<Item = (Waiter, Fingerprint, Answer)> {
         self.waiters.into_iter().map(move |waiter| (waiter, self.fingerprint, answer))
@@ -224,8 +229,8 @@ impl Pool {
         self.arrivals += 1;
         let (arrival, owner, cost_us) = (self.pending.next(), new.owner, request.cost_us());
         self.queue.push(owner, arrival, cost_us, now);
-        let (update, is_stock) = (new.update.clone(), request.may_be_made_twice());
-        let indexed = Indexed { arrival, update, owner, cost_us, is_decided: false, is_stock };
+        let update = new.update.clone();
+        let indexed = Indexed { arrival, update, owner, cost_us, is_decided: false };
         self.index.insert(new.fingerprint, indexed);
         self.by_id.insert(request.id(), arrival);
         self.pending.push(Pending { waits_from: now, ..new });
@@ -271,6 +276,7 @@ impl Pool {
     pub(super) fn remove(&mut self, arrival: u64) -> Option<Pending> {
         let pending = self.pending.remove(&arrival)?;
         self.by_id.remove(pending.update.request().id(), arrival);
+        self.answered.note(&pending.fingerprint, pending.update.public_key());
         self.pending_bytes -= pending.update.request().bytes().len();
         if !self.index.remove(&pending.fingerprint).is_some_and(|it| it.is_decided) {
             self.queue.remove(pending.owner, arrival);

@@ -4,16 +4,15 @@
 //! raise, which comes first. Votes to finalize do not depend on this, so a block that an earlier release
 //! has notarized still becomes final.
 
-use super::{Fingerprint, Mempool, notice_fingerprint};
+use super::{Mempool, Proposed, notice_fingerprint};
 use septet_ledger::{Block, Level, Notice, Problem, ProblemKind, State};
-use std::collections::HashSet;
 
 /// The status names so many of the delegations that bar the raise.
 const SHOWN_NAMES: usize = 20;
 
 impl Mempool {
     /// Adds the raise to a leader's `block`, if that needs it or the cluster waits for it.
-    pub(super) fn add_raise(&self, block: &mut Block, proposed: &HashSet<Fingerprint>) {
+    pub(super) fn add_raise(&self, block: &mut Block, proposed: &Proposed) {
         if !self.chain.head.with(|head| head.progress.level.is_old()) {
             return;
         }

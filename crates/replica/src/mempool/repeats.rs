@@ -4,7 +4,6 @@
 //! itself is spent at the sender's socket, here or at its guard, where it holds up nothing else.
 
 use super::{Held, Mempool, pool::Waiter, response::Answer};
-use bytes::Bytes;
 use septet_ledger::{Decided, update::Request};
 use septet_server::{REPEAT_WAIT, Repeatable, Repeats};
 use std::{collections::HashMap, ops::Range, time::Duration};
@@ -77,16 +76,7 @@ impl Mempool {
     /// Notes a finalized block, whichever sites its updates were sent to. Refused ones count too, since
     /// a stored refusal can be just as stale.
     pub(super) fn note_stock_updates(&self, held: &Held, decided: &[Decided]) {
-        let known = self.pool.with(|pool| {
-            let find =
-                |it| pool.index.get(it).map(|it| it.is_stock.then(|| it.update.request().clone()));
-            Vec::from_iter(held.fingerprints.iter().map(find))
-        });
-        let request = |(bytes, known): (&Bytes, Option<_>)| {
-            known.unwrap_or_else(|| Request::parse(bytes.clone(), &self.node.cluster.origin).ok())
-        };
-        let all = held.block.updates.iter().zip(known).filter_map(request);
-        let stock = all.filter(Request::may_be_made_twice).map(|it| (it.id(), it));
+        let stock = self.summary(held).stock.iter().map(|it| (it.id(), it.clone()));
         let mut stock = HashMap::<_, _>::from_iter(stock);
         let decided = if stock.is_empty() { &[] } else { decided };
         let in_order = Vec::from_iter(decided.iter().filter_map(|it| stock.remove(&it.id)));

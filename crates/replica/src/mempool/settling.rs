@@ -92,7 +92,9 @@ impl Pool {
         answers.extend(self.pending.since(until).filter_map(|(arrival, pending)| {
             Some((arrival, last_word(exposed, &pending.update, accounts_differ)?))
         }));
-        answers.into_iter().filter_map(|(at, answer)| Some((self.remove(at)?, answer))).collect()
+        let mut settled = Vec::with_capacity(answers.len());
+        settled.extend(answers.into_iter().filter_map(|(at, it)| Some((self.remove(at)?, it))));
+        settled
     }
 
     /// The arrivals that the blocks up to `new` have decided. Nothing, if it may concern others.

@@ -124,7 +124,7 @@ fn expose(pool: &mut Pool, log: &Log) -> Vec<Answer> {
 
 /// A leader's choice, so long after the updates came, when nothing has been sealed.
 fn choose(pool: &mut Pool, log: &Log, ancestors: &[Bytes], after_ms: u64) -> Vec<Bytes> {
-    let proposed: HashSet<_> = ancestors.iter().map(|update| fingerprint(update)).collect();
+    let proposed: Proposed = ancestors.iter().map(|update| fingerprint(update)).collect();
     let now = START + Duration::from_millis(after_ms);
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
     pool.choose(&proposed, signers, BlockLimits::at(log.time_ms), u32::MAX)
@@ -248,7 +248,8 @@ fn on_a_slow_machine_a_backlog_gets_the_spare_time_and_holds_up_nobody() {
         wait_from(&mut pool, 2, &small, now);
         let sealed_height = sealed_at.iter().filter(|at| **at <= now).count() as u64 - 1;
         let signers = Signers { sealed_height, usual_time: USUAL_TIME, now };
-        let block = pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), u32::MAX);
+        let block =
+            pool.choose(&Proposed::default(), signers, BlockLimits::at(log.time_ms), u32::MAX);
         assert!(block.contains(&small));
 
         let decided = Vec::from_iter(block.iter().map(|update| {
@@ -310,9 +311,12 @@ fn an_overload_makes_blocks_small_and_then_the_queue_short_until_it_is_over() {
         [1, 21].map(|owner| pool.queue.admits(owner, Source::Client))
     };
     assert_eq!(admitted_at(&mut pool, 400, true), [true, true]);
+    assert_eq!(admitted_at(&mut pool, 2_000, false), [true, true], "an outage is no overload");
+    assert_eq!(admitted_at(&mut pool, 3_000, true), [true, true]);
     assert_eq!(admitted_at(&mut pool, 4_000, true), [false, true]);
-    assert_eq!(admitted_at(&mut pool, 6_000, false), [true, true], "an outage is no overload");
+    assert_eq!(admitted_at(&mut pool, 6_000, false), [false, true], "a pause lets a burst in");
     assert_eq!([8_000, 10_000].map(|ms| choose(&mut pool, &log, &[], ms).len()), [10, 15]);
+    assert_eq!(admitted_at(&mut pool, 14_000, false), [true, true], "an outage ends an overload");
 }
 
 #[test]
@@ -406,7 +410,7 @@ fn hostile_leaders_that_keep_the_window_full_keep_no_small_update_out() {
     // That room has an end too.
     let now = START + Duration::from_millis(400);
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now };
-    assert!(pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), 0).is_empty());
+    assert!(pool.choose(&Proposed::default(), signers, BlockLimits::at(log.time_ms), 0).is_empty());
 }
 
 #[test]
@@ -578,7 +582,7 @@ fn an_order_that_takes_the_date_back_passes_all_others() {
     }
     let (back, mut block) =
         (order(Action::TakeDateBack { not_before_s: 0, odometer_s: 0 }, 0), Block::default());
-    mempool.fill(&mut block, &HashSet::new(), 0, 0);
+    mempool.fill(&mut block, &Proposed::default(), 0, 0);
     assert_eq!(block.mandates[0], back);
 }
 
@@ -1009,8 +1013,42 @@ fn each_update_of_a_batch_gets_its_own_answer_and_a_block_needs_no_tick_to_take_
     assert_eq!(mempool.pending(), 0);
 
     let mut block = Block::default();
-    mempool.fill(&mut block, &HashSet::new(), log.time_ms, 0);
+    mempool.fill(&mut block, &Proposed::default(), log.time_ms, 0);
     assert!(!block.updates.is_empty() && genuine.starts_with(&block.updates));
     let rcodes = replies.iter_mut().map(|it| Some(it.try_recv()?.verdict.rcode.to_int()));
     assert_eq!(Vec::from_iter(rcodes), [&[Some(9), None].repeat(9)[..], &[Some(0)]].concat());
+}
+
+#[test]
+fn a_batch_gets_a_registrar_no_more_than_its_share_and_forgeries_take_none_of_that() {
+    let (log, mempool) = (Log::serving(1, 1), mempool());
+    mempool.pool.with(|pool| {
+        expose(pool, &log);
+        pool.queue.set_overload(Some(0));
+    });
+    let genuine = Vec::from_iter((0..3).map(|id| ordinary(&log, 1, id)));
+    let batch = [forged(&genuine[0]), genuine[0].clone()].into_iter().chain(genuine);
+    let unchecked = |bytes| Unchecked { bytes, waiter: Some(waiter(true)) };
+    let (forgery, over) = (Some(Ok(Err(Refusal::BadSignature))), Some(Err(Unknown::OverShare)));
+    assert_eq!(mempool.admit(batch.map(unchecked).collect()), [forgery, None, None, over, over]);
+}
+
+#[test]
+fn only_the_very_bytes_that_were_answered_get_their_outcome_again_without_a_check() {
+    let (mut log, mempool) = (Log::serving(1, 1), mempool());
+    let (update, key) = (ordinary(&log, 1, 0), registrar_key().verifying_key().to_bytes());
+    mempool.settle(Arc::new(log.state().clone()));
+    assert_eq!(answer_at_once(&mempool, update.clone()), None);
+    log.append(|block| block.updates.push(update.clone()));
+    mempool.settle(Arc::new(log.state().clone()));
+    assert_eq!(mempool.pool.with(|it| it.answered.signer_of(&fingerprint(&update))), Some(key));
+    assert_eq!(answer_at_once(&mempool, update.clone()), Some(Ok(Ok(()))));
+
+    let (copy, refused) = (forged(&update), Some(Ok(Err(Refusal::BadSignature))));
+    assert_eq!(answer_at_once(&mempool, copy.clone()), refused);
+    let answer_if_noted_under = |key: [u8; 32]| {
+        mempool.pool.with(|it| it.answered.note(&fingerprint(&copy), &key));
+        answer_at_once(&mempool, copy.clone())
+    };
+    assert_eq!([[7; 32], key].map(answer_if_noted_under), [refused, Some(Ok(Ok(())))]);
 }

@@ -103,6 +103,10 @@ pub struct Window {
     much_waits_since: Option<Duration>,
     slow_start: SlowStart,
     saturated_until: Duration,
+    /// An overload has shown what the signers can do. So until this time a pause in it lets no new burst in.
+    measured_until: Duration,
+    /// How many had work in flight when that was last measured.
+    registrars: usize,
 }
 
 /// The cost of some of the updates in recent versions.
@@ -184,7 +188,15 @@ impl Window {
         if is_overload && saved_us > refused_us {
             self.saturated_until = now + signers.usual_time;
         }
-        let burst_us = MIN_BURST_US.max(BURST_PER_PROVEN * self.saved.peak_us());
+        let peak_us = self.saved.peak_us();
+        let is_measured = now < self.measured_until;
+        let burst_us = match is_measured {
+            true => queue_us.max(QUEUE_PER_PROVEN * peak_us),
+            false => MIN_BURST_US.max(BURST_PER_PROVEN * peak_us),
+        };
+        if is_overload || is_measured && is_moving && demand_us > burst_us {
+            self.measured_until = now + PEAK_KEPT_FOR;
+        }
         is_overload.then_some(queue_us).or((demand_us > burst_us).then_some(burst_us))
     }
 
@@ -208,7 +220,10 @@ impl Window {
         let max_all_us =
             tight_all_us + if is_tight { 0 } else { 2 * u64::from(Block::MAX_COST_US) };
         let max_each_us = signers.work_us(CORES_FOR_ONE).max(Block::MAX_SIGNER_COST_US.into());
-        let (by_owner, proven_us) = (HashMap::default(), self.saved.sum_us(signers));
+        let (by_owner, proven_us) = (
+            HashMap::with_capacity_and_hasher(self.registrars, FixedState::default()),
+            self.saved.sum_us(signers),
+        );
         let mut flight = InFlight {
             by_owner,
             all_us: 0,
@@ -221,6 +236,7 @@ impl Window {
             block_end_us: u64::MAX,
         };
         updates.for_each(|(owner, cost_us)| flight.add(owner, cost_us));
+        self.registrars = flight.by_owner.len();
         if self.is_saturated(signers.now) {
             let mean_us = proven_us / self.saved.versions.len().max(1) as u64;
             flight.block_end_us = flight.all_us + MIN_SATURATED_BLOCK_US.max(mean_us * 3 / 2);
@@ -277,7 +293,7 @@ impl InFlight {
         self.of(owner) < self.max_each_us.max(self.proven_us / PROVEN_PART) && !self.is_full()
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.all_us >= self.max_all_us.max(self.proven_us).min(self.block_end_us)
     }
 

@@ -4,17 +4,14 @@
 
 use super::{RUN_US, is_timely, part_of_run_us};
 use crate::mempool::{
-    Fingerprint, MAX_GOSSIP_UPDATES,
+    Fingerprint, MAX_GOSSIP_UPDATES, Proposed,
     fairness::time_at_rate,
     pool::{Pending, Pool},
     runs::{Lane, Slot},
 };
 use septet_ledger::{Site, update::Request};
 use septet_protocol::{Peer, wire::Gossip};
-use std::{
-    collections::{BTreeSet, HashSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 /// A site may be so far ahead of its part of a registrar's rate, since a slow link bunches its reports.
 const BURST: Duration = Duration::from_secs(1);
@@ -110,7 +107,7 @@ impl Pool {
     /// Rule: each of them will get an outcome. Only such work makes a block full in the peers' eyes.
     pub(in crate::mempool) fn overdue<'a>(
         &'a self,
-        proposed: &'a HashSet<Fingerprint>,
+        proposed: &'a Proposed,
         date_ms: u64,
     ) -> impl Iterator<Item = &'a Pending> {
         let mut ids = BTreeSet::new();

@@ -70,6 +70,16 @@ fn in_an_overload_nothing_is_gossiped_that_was_sent_to_all_however_short_the_que
 }
 
 #[test]
+fn a_queue_whose_updates_are_young_or_in_blocks_is_not_ranked_for_gossip() {
+    let (mut pool, soon) = (backlog(&Log::serving(1, 1), 10), START + USUAL_TIME / 2);
+    assert!(pool.take_gossip(0, soon, USUAL_TIME).is_empty());
+    pool.pending.values_mut().for_each(|it| it.gossip_at_ms = 2_000);
+    assert!(pool.take_gossip(1_000, LATER.now, USUAL_TIME).is_empty());
+    assert_eq!(pool.queue.looks.get(), 0);
+    assert_eq!(pool.take_gossip(2_000, LATER.now, USUAL_TIME).len(), 200);
+}
+
+#[test]
 fn a_tick_touches_only_the_updates_whose_senders_give_up() {
     let log = Log::serving(1, 1);
     let (mut pool, update) = (backlog(&log, 10), ordinary(&log, 99, 0));

@@ -216,7 +216,7 @@ fn overdue_updates_go_before_a_backlog_whatever_its_debt_and_none_passes_them() 
     assert_eq!(report(&mut chair, 4, &overdue, 0), 2);
     assert_eq!(choose(&mut chair, &log, &[], 0), [&overdue[..], &[other]].concat());
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now: START };
-    let chosen = chair.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), 10_000);
+    let chosen = chair.choose(&Proposed::default(), signers, BlockLimits::at(log.time_ms), 10_000);
     assert_eq!(chosen, [] as [Bytes; 0]);
 }
 
@@ -229,7 +229,8 @@ fn a_backlog_of_overdue_updates_holds_up_no_newcomer() {
     let newcomer = wait(&mut chair, VICTIM, ordinary(&log, VICTIM, 0));
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now: START };
     for room_us in [50_000, 700_000] {
-        let chosen = chair.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), room_us);
+        let chosen =
+            chair.choose(&Proposed::default(), signers, BlockLimits::at(log.time_ms), room_us);
         let (last, overdue) = chosen.split_last().unwrap();
         assert!(*last == newcomer && backlog.starts_with(overdue), "{room_us}");
     }

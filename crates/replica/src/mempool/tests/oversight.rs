@@ -198,7 +198,7 @@ fn a_chair_keeps_the_last_of_its_capacity_for_modest_registrars() {
     let modest = wait(&mut pool, 2, ordinary(&log, 2, 0));
     let signers = Signers { sealed_height: 0, usual_time: USUAL_TIME, now: at(10) };
     let mut choose =
-        |room_us| pool.choose(&HashSet::new(), signers, BlockLimits::at(log.time_ms), room_us);
+        |room_us| pool.choose(&Proposed::default(), signers, BlockLimits::at(log.time_ms), room_us);
     assert_eq!([choose(0), choose(200_000)], [vec![], vec![modest]]);
     assert_eq!(choose(300_000).len(), 2);
 }
