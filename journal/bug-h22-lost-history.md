@@ -26,7 +26,7 @@
 
 The report said that the recovery's room was counted twice, and that counting it once would do. On the script's disk of 246 MB, the reserve takes 88 MB and the store up to 106 MB, while the changes take about 60 MB. They did not fit under any rule.
 The second count also has a purpose: the reserve is renewed only if as much again is free. So the archive still leaves that room, and the script passes because its changes pack very well.
-Real changes have hashes and short names, and pack far less. That was not measured, so `docs/sizing.md` asks for room for them unpacked.
+New delegations with random names, 60% of them with a DS, packed only to about half. `docs/sizing.md` asks for room for them unpacked.
 
 ## Costs
 

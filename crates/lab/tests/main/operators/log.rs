@@ -48,10 +48,16 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     assert!(code == Some(3) && printed.contains("change pen.quill."), "{printed}");
     assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
 
-    // Bug H22. On a quick machine the tail may still have it, and only a change moves that on.
+    // Bug H22.
+    let files = fs::read_dir(cluster.site_dir(1).join("data/archive")).unwrap();
+    let volumes = files.map(|it| it.unwrap().path()).filter(|it| !it.ends_with("draft"));
+    let newest = volumes.max().unwrap();
+    fs::remove_file(&newest).unwrap();
+    wait_until("a volume of the tail is put back", || newest.exists());
     let copy_at =
         |site| cluster.site_dir(site).join("data/archive").join(kept.file_name().unwrap());
     let true_one = fs::read(&kept).unwrap();
+    // On a quick machine the tail may still have it, and only a change moves that on.
     wait_until("sites 1 and 2 have fetched the true volume", || {
         cluster.save("r2", "update delete n0.quill.");
         [1, 2].iter().all(|site| fs::read(copy_at(*site)).is_ok_and(|it| it == true_one))

@@ -24,7 +24,7 @@ use std::{
     os::unix::net::UnixStream,
     path::Path,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::mpsc::{Receiver, channel};
 
@@ -32,6 +32,8 @@ use tokio::sync::mpsc::{Receiver, channel};
 const MAX_WAITING_CLOSINGS: usize = 32;
 /// How often it looks for volumes that came in another way than by a version that it has stored in force.
 const GLANCE: Duration = Duration::from_millis(200);
+/// How often it puts back what someone has deleted, while that is still in the tail.
+const RECHECK: Duration = Duration::from_secs(10);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
 /// The way to the warden.
@@ -81,35 +83,44 @@ impl Archive {
     }
 
     /// Adds the closed volumes that it lacks and that `chain` has in its tail, the oldest first.
-    fn add_from(&self, chain: &Chain) -> io::Result<()> {
+    /// Unless one `is_new`, they push out no newer one, or a small archive would be rewritten for ever.
+    fn add_from(&self, chain: &Chain, is_new: bool) -> io::Result<()> {
         let in_tail = chain.volumes().skip(1).take_while(|volume| chain.has_in_tail(volume));
         let lacking = Vec::from_iter(in_tail.filter(|it| self.open(it.name()).is_none()));
         for volume in lacking.iter().rev() {
             let parts = file::PARTS.map(|it| chain.part(volume, it, NO_ARCHIVE));
             let file = file::write(&parts.map(Option::unwrap_or_default));
-            self.ask(ArchiveRequest::Add(volume.name(), file.len() as u64), &file)?;
+            let (name, bytes) = (volume.name(), file.len() as u64);
+            match is_new {
+                true => _ = self.ask(ArchiveRequest::Add(name, bytes), &file)?,
+                false => _ = self.ask(ArchiveRequest::Fill(name, bytes, volume.latest_s), &file),
+            }
         }
         Ok(())
     }
 
     /// Adds each volume once `replica` has stored the version that closes it.
     pub async fn keep_up(self: Arc<Self>, replica: Arc<Replica>, mut closings: Receiver<Chain>) {
-        let mut added = 0;
+        let (mut added, mut added_at) = (0, Instant::now());
         while self.channel.is_some() {
             let closing = tokio::time::timeout(GLANCE, closings.recv()).await.ok().flatten();
             let chain = closing.or_else(|| Some(Chain::of(&replica.stored()?.state().books)));
-            let is_due =
-                |it: &Chain| it.open_volume().number != added && replica.chain.is_in_force();
+            let is_due = |it: &Chain| {
+                let is_new = it.open_volume().number != added;
+                (is_new || added_at.elapsed() >= RECHECK) && replica.chain.is_in_force()
+            };
             let Some(chain) = chain.filter(is_due) else { continue };
             let (archive, closed) = (self.clone(), chain.open_volume().number);
-            match tokio::task::spawn_blocking(move || archive.add_from(&chain)).await {
+            match tokio::task::spawn_blocking(move || archive.add_from(&chain, closed != added))
+                .await
+            {
                 Ok(Err(error)) => {
                     let cause = gaps::cause_of(&error);
                     *self.failure.lock() = Some(format!("its archive takes no changes: {cause}"));
                     let discard = async { while closings.recv().await.is_some() {} };
                     let _rested = tokio::time::timeout(REST_AFTER_FAILURE, discard).await;
                 }
-                _ => (added, *self.failure.lock()) = (closed, None),
+                _ => (added, added_at, *self.failure.lock()) = (closed, Instant::now(), None),
             }
         }
     }
