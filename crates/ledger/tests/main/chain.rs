@@ -2,16 +2,16 @@
 
 use crate::{
     execution::{exists, name, request, run},
-    operators::set,
+    operators::{order, set},
     raise::raise,
-    registry::Registry,
+    registry::{Registry, for_names},
 };
 use septet_client::{Update, script};
 use septet_ledger::{
     Ledger, Level, State, Version,
     chain::{Author, Chain, Dated, Entry, NO_ARCHIVE, Part, Side},
     history::{History, LastChangesProof, Since},
-    operators::Verb,
+    operators::{Action, Prior, Verb},
     update::Refusal,
 };
 use septet_zone::Owner;
@@ -69,9 +69,25 @@ fn a_change_has_its_author_and_what_was_before_and_after() {
 fn an_order_that_frees_a_name_lists_no_record_below_it_as_deleted() {
     for (level, times_in_links) in [(Level::V9, 2), (Level::NEWEST, 1)] {
         let mut it = Registry::of(level, "co TXT x\na.co NS a.\n");
-        set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
-        set(&mut it.log, "www.co.quill.", "A", &["192.0.2.7"]).unwrap();
-        it.order(Verb::Disown, &["co"]).unwrap();
+        let set = |name: &str, rtype: &str, data: Option<&str>| {
+            let data = data.into_iter().map(String::from).collect();
+            Action::SetRecords { name: name.into(), rtype: rtype.into(), ttl: 60, data }
+        };
+        for (action, counts_at_level_9) in [
+            (set("co.quill.", "TXT", None), 4),
+            (set("www.co.quill.", "A", Some("192.0.2.7")), 5),
+            (for_names(Verb::Disown, &["co"]), 2),
+        ] {
+            let mut action = action.bound(&it.log.cluster, it.log.state());
+            // A preview binds an order for the newest level. Level 9 took fewer counts, all zero here.
+            if let Action::IfUnchanged { prior: Prior::Counted { orders, .. }, .. } = &mut action
+                && level == Level::V9
+            {
+                let counts = borsh::to_vec(&vec![0u64; counts_at_level_9]).unwrap();
+                *orders = blake3::derive_key("septet 1 order counts", &counts);
+            }
+            order(&mut it.log, action).unwrap();
+        }
         assert!(exists(&it.log, "www.co"));
         let Entry { before, after, .. } = changes(&it).pop().unwrap().entry;
         assert!(before.owner.is_some() && after.owner.is_none());
