@@ -7,6 +7,8 @@ That needs no outside clock. The test is `a_replica_that_lags_does_not_tell_the_
 
 **Cost.** Between near sites, an update can be saved before the next renewal of the leases. Its outcome then comes without the room, and its sender keeps to the last room that it has heard.
 
+**Our first fix caused a bug.** A leader read the same value to decide when to raise an old level, so a cluster of machines that may be paused stayed at its level until the first update. `nor_does_one_in_the_packed_segments_of_82180db4` showed that. The raise now has a value of its own.
+
 ## The roster
 
 A replica trusts its roster for a minute after a recent seal, and a pause does not count towards that. The proposal was to charge the lost time, as [the witness's reads](bug-2037-restored-memory-beside-a-failing-witness.md) now do. It is not built:

@@ -210,7 +210,8 @@ impl Publication {
     /// A view with nothing but a lease and a fence. Whatever any site has acknowledged within that
     /// lease is in a version that this replica has executed.
     pub fn lease_of_executed_log(&self) -> View {
-        View { lease_until: self.spared_until, fenced: self.view.decided(), ..View::default() }
+        let (lease_until, granted_until) = (self.spared_until, self.view.granted_until);
+        View { lease_until, granted_until, fenced: self.view.decided(), ..View::default() }
     }
 
     /// Takes one event. Nothing follows from it before the next [`Self::step`].

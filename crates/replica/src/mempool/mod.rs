@@ -107,6 +107,8 @@ pub struct Mempool {
     max_state_bytes: OnceLock<u64>,
     /// Those of the newest version, and the time up to which its lease covers what was asked.
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
+    /// When its grants end, by its own clock.
+    granted_until: Mutex<Duration>,
 }
 
 impl Mempool {
@@ -131,6 +133,7 @@ impl Mempool {
             stock: Mutex::default(),
             max_state_bytes,
             rooms,
+            granted_until: Mutex::default(),
         }
     }
 
@@ -158,6 +161,7 @@ impl Mempool {
     /// Whatever was acknowledged within the lease of `view`, anywhere, is in a version that this replica has fenced.
     pub fn note_lease(&self, view: &View) {
         self.rooms.lock().1 = view.lease_until;
+        *self.granted_until.lock() = view.granted_until;
         self.stock.lock().note_lease(view.lease_until, view.fenced, self.node.meter.now());
     }
 

@@ -18,7 +18,7 @@ impl Mempool {
         }
         // A lease shows that a quorum runs this release. Before that, the raise would only be one more
         // undecided block that the sites must execute before they can answer in an outage.
-        let is_due = self.rooms.lock().1 > self.node.meter.now()
+        let is_due = *self.granted_until.lock() > self.node.meter.now()
             && !proposed.contains(&notice_fingerprint(&Notice::raise()))
             && self.chain.sealed.get().is_some_and(|it| it.state().awaits_raise());
         if is_due || has_changes(block) {
