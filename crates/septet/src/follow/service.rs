@@ -123,7 +123,11 @@ impl Service {
                     state.has_found_authors = true;
                 }
                 self.plan(&mut state.backlog)?;
-                self.pass_gate(state)?;
+                // Rule: only a zone that was seen after the cluster's last change can be sent, or agree
+                // with the cluster. An older copy may lack what this very key has saved since.
+                if state.has_polled_since_change {
+                    self.pass_gate(state)?;
+                }
                 self.send(&mut state.backlog);
             }
             self.review(state);
@@ -262,7 +266,7 @@ impl Service {
     }
 
     fn pass_gate(&mut self, state: &mut State) -> Result<()> {
-        let State { backlog, stop, has_polled_since_change, .. } = state;
+        let State { backlog, stop, .. } = state;
         let waits = stop.as_ref().is_some_and(|(_, at, version)| {
             at.elapsed() < GATE_AGAIN[usize::from(*version == backlog.planned_version)]
         });
@@ -273,9 +277,7 @@ impl Service {
         };
         match (judged, stop.take()) {
             (Ok(()), earlier) => {
-                if *has_polled_since_change {
-                    self.accept_zone(backlog)?;
-                }
+                self.accept_zone(backlog)?;
                 backlog.pass_planned();
                 earlier.inspect(|_| tracing::info!("no longer stopped"));
             }
@@ -289,8 +291,8 @@ impl Service {
         Ok(())
     }
 
-    /// Rule: only a zone that was seen after the cluster's last change, and has passed the gate, can
-    /// agree with the cluster. Where an older or a rejected one equals it, that is chance.
+    /// Rule: only a zone that has passed the gate can agree with the cluster. Where a rejected one equals
+    /// it, that is chance.
     fn accept_zone(&mut self, backlog: &mut Backlog) -> Result<()> {
         let agreements = std::mem::take(&mut backlog.agreements);
         if !agreements.is_empty() || !self.store.progress.knows_authors {

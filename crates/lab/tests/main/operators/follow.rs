@@ -278,6 +278,31 @@ fn a_copy_of_the_primary_from_before_a_release_or_a_deletion_does_not_agree_with
     scene.wait_for("follow/skipped", "evil.quill.: it was last changed by r1");
 }
 
+/// Bug 2090.
+#[test]
+fn an_old_state_folder_is_not_sent_while_the_primary_does_not_answer() {
+    let mut scene = Scene::new();
+    let follower = scene.follow("");
+    scene.wait_for("follow.log", "ready");
+    drop(follower);
+    super::estates::run_script(&scene.shell, "cp -a follow snapshot");
+    let follower = scene.follow("");
+    scene.at_primary(&(set("new n0", "later") + &delete("n2")));
+    scene.wait_for_servers("new n0 n2", "later later -");
+    drop(follower);
+    scene.cluster.save("r1", &set("n1", "other"));
+
+    // Nothing listens there. Once `n1` is skipped, the other names have been planned too.
+    super::estates::run_script(&scene.shell, "rm -r follow; mv snapshot follow");
+    scene.shell = scene.shell.with("PRIMARY", format!("127.0.0.1:{}", scene.ports.first() + 2));
+    let _follower = scene.follow("");
+    scene.wait_for("follow/skipped", "n1.quill.: it was last changed by r1");
+    for round in 0..3 {
+        scene.cluster.save("r1", &set("n1", &format!("other{round}")));
+    }
+    assert_eq!(scene.servers("new n0 n2"), "later later -");
+}
+
 #[test]
 fn a_held_or_empty_name_is_listed_while_the_primary_has_delegations_below_it() {
     let scene = Scene::new();
