@@ -95,13 +95,13 @@ impl Write {
                 let is_address = |it: &&Record| matches!(it.rtype, Rtype::A | Rtype::AAAA);
                 let glue = records.iter().filter(is_address);
                 let old_glue = held_before.iter().flat_map(|it| &it.records).filter(is_address);
-                // Whoever changes a queued host pays for that, so it need not wait.
-                let changed = LazyCell::new(|| {
-                    let (old, new) = (BTreeSet::from_iter(old_glue), glue.clone().collect());
-                    BTreeSet::from_iter(old.symmetric_difference(&new).map(|it| it.name.as_slice()))
+                // Whoever adds to a queued host pays for that, so it need not wait. A deletion must bring
+                // nothing into the zone, since a site at its memory limit votes for it.
+                let grown = LazyCell::new(|| {
+                    let (old, new) = (old_glue.collect(), BTreeSet::from_iter(glue.clone()));
+                    BTreeSet::from_iter(new.difference(&old).map(|it| it.name.as_slice()))
                 });
-                let is_served = |host| match glue_queue::has(books, host) && !changed.contains(host)
-                {
+                let is_served = |host| match glue_queue::has(books, host) && !grown.contains(host) {
                     true => zone.leaf(host).is_some_and(|it| !it.is_empty_non_terminal()),
                     false => undelegated::is_served(books, zone, host),
                 };

@@ -218,6 +218,24 @@ fn a_saved_change_of_a_queued_host_is_served_at_once() {
     assert_eq!(waiting(&it), before[1..]);
 }
 
+/// Bug 2095.
+#[test]
+fn the_deletion_of_one_address_brings_no_queued_host_into_the_zone() {
+    let cut = look_alike("ink");
+    let hosts = Vec::from_iter((0..25).map(|k| format!("{}h{k}.{cut}", "a.".repeat(100))));
+    let lines = |(k, it)| format!("{it} A 192.0.2.1\n{it} A 192.0.2.2\nu{k} NS {it}\n");
+    let text = format!("{cut} NS a.\n{}", String::from_iter(hosts.iter().enumerate().map(lines)));
+    let mut it = Registry::of(Level::NEWEST, &text);
+    it.send(2, "add ink~ 60 NS a.").unwrap();
+    it.order(Verb::Move { to: Some("r2".into()) }, &[&cut]).unwrap();
+    let waiting = |it: &Registry| Vec::from_iter(hosts.iter().filter(|h| !exists(&it.log, h)));
+    let before = waiting(&it);
+    it.send(2, &format!("delete {}~ A 192.0.2.2", before[0])).unwrap();
+    assert_eq!(waiting(&it), before);
+    (0..10).for_each(|_| drop(it.log.append(|block| block.sign_more = true)));
+    assert!(waiting(&it).is_empty());
+}
+
 #[test]
 fn stored_blocks_of_old_levels_refuse_every_look_alike() {
     for level in [Level::V7, Level::V8] {
