@@ -410,3 +410,23 @@ fn more_glue_than_a_key_may_add_keeps_no_thiefs_server_in_the_dns() {
         assert_eq!(["evil", "192.0.2.99", "192.0.2."].map(count), [0, 1, kept]);
     }
 }
+
+/// Bug 2092.
+#[test]
+fn a_name_whose_server_no_update_may_add_gets_its_glue_and_ds_back() {
+    let ds = |tag| format!("DS {tag} 13 2 {}", "11".repeat(32));
+    let zone = format!("h NS ns_1.example.\nh {}\nns.h A 192.0.2.1\nshop NS ns.h\n", ds(111));
+    let glue = "delete h~\ndelete ns.h~\nadd ns.h~ 60 A 192.0.2.66\n";
+    let redirect = format!("add h~ 60 NS evil.\nadd h~ 60 {}", ds(666));
+    for (theft, has_ds) in [(&redirect[..], true), ("add h~ 0 TXT undelegated", false)] {
+        let mut it = Registry::new(Level::NEWEST, &zone);
+        let [zone, owners] = it.export();
+        it.script(&format!("{glue}{theft}"));
+        let found = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+        assert_eq!(found.skipped[0].1, Obstacle::NoAllowedServer);
+        assert_eq!(it.carry_out(BACKEND, &found), [Ok(())]);
+        let after = it.export().concat();
+        let found = ["192.0.2.66", " 666 ", "192.0.2.1", " 111 "].map(|it| after.contains(it));
+        assert_eq!(found, [false, false, true, has_ds], "{after}");
+    }
+}

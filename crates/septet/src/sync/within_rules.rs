@@ -41,7 +41,9 @@ impl Sender {
             }
         }
         let had = old.records.iter().filter(|it| is_glue(it)).count();
-        let is_provider = wish.has_ns() && (had > MAX_GLUE || self.standing.role == Role::Backend);
+        let has_ns = old.has_ns() || records.iter().any(|it| it.rtype == Rtype::NS);
+        let is_provider =
+            wish.has_ns() && has_ns && (had > MAX_GLUE || self.standing.role == Role::Backend);
         if !is_provider && records.iter().any(|it| is_glue(it) && !is_present(it)) {
             records = with_less_glue(records, MAX_GLUE.max(had));
         }
@@ -50,9 +52,19 @@ impl Sender {
             let rest = (new != wish).then_some(Obstacle::BeyondRules);
             return (new, rest);
         }
-        let held =
-            Domain { records: old.records.clone(), holds: new.holds.with(self.holder()), ..new };
-        (if old.has_ns() { held } else { old.clone() }, Some(Obstacle::NoAllowedServer))
+        (self.out_of_dns(old, new), Some(Obstacle::NoAllowedServer))
+    }
+
+    /// Keeps the name servers of `old`, on hold, and takes all else from `new`. Other names may use the glue.
+    fn out_of_dns(&self, old: &Domain, mut new: Domain) -> Domain {
+        if old.owner.is_empty() {
+            return old.clone();
+        }
+        // A name without NS records can have neither a DS nor a hold.
+        new.records.retain(|it| old.has_ns() || is_glue(it));
+        new.records.extend(old.records.iter().filter(|it| it.rtype == Rtype::NS).cloned());
+        let holds = if old.has_ns() { new.holds.with(self.holder()) } else { old.holds };
+        Domain { records: sorted(new.records), holds, ..new }
     }
 }
 
