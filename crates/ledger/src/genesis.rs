@@ -180,7 +180,11 @@ impl Genesis {
             "two registrars have the same name",
         )?;
         ensure(
-            self.rights.keys.keys().all(|name| names.contains(name)),
+            self.rights
+                .keys
+                .keys()
+                .chain(self.rights.backup_dates.keys())
+                .all(|name| names.contains(name)),
             "its rights name a registrar that has no key",
         )?;
         ensure(

@@ -155,10 +155,13 @@ impl State {
         for (registrar, number) in registrars.iter().zip(1..) {
             let signer = books::parse_name(&registrar.sig0_name).expect("genesis is checked");
             let revoked = rights.revoked.iter().filter(|it| it.name == registrar.name);
+            let used = rights.used_until_s(&registrar.name);
             let account = Account {
                 owner: Owner(number),
                 registrar: registrar.clone(),
-                dates_before_key: Default::default(),
+                dates_before_key: used
+                    .map(|it| crate::Spans::default().with(0, it))
+                    .unwrap_or_default(),
                 earlier_keys: revoked.map(|it| it.public_key).collect(),
                 suspended: rights.keys.get(&registrar.name).is_some_and(|it| it.suspended),
             };

@@ -1,6 +1,10 @@
 //! The third file of a backup: the registrars' public keys, with their roles and limits.
 
-use crate::{process::note, registrar, text::printable};
+use crate::{
+    process::note,
+    registrar,
+    text::{date, printable},
+};
 use anyhow::{Context, Result, ensure};
 use septet_client::Fetched;
 use septet_ledger::{Account, Genesis, Registrar, Rights, Role};
@@ -71,6 +75,18 @@ impl Registrars {
         Ok(())
     }
 
+    /// Notes in `genesis` which keys may have signed the updates in a zone with this `frame`, if that is an
+    /// export: those of this file, or without one all.
+    pub fn date_keys(&self, genesis: &mut Genesis, frame: &Frame) {
+        let Some(version) = frame.version().or(self.version.parse().ok()) else { return };
+        for it in &genesis.registrars {
+            if self.registrars.is_empty() || self.registrars.contains(it) {
+                let date_s = (version.time_ms / 1000) as u32;
+                genesis.rights.backup_dates.insert(it.name.clone(), date_s);
+            }
+        }
+    }
+
     /// Each of `keys` revokes the restored key of its name, or else is one more registrar. None may be revoked.
     pub fn with_keys(mut self, keys: Vec<Registrar>) -> Result<Self> {
         let names = self.registrars.iter().map(|it| it.name.clone());
@@ -92,8 +108,16 @@ impl Registrars {
     }
 }
 
-/// Names the keys that begin with power over others' names, or suspended.
+/// Names the keys that begin with power over others' names, or suspended, and tells when they begin to work.
 pub(crate) fn note_rights(genesis: &Genesis) {
+    let used = genesis.registrars.iter().filter_map(|it| genesis.rights.used_until_s(&it.name));
+    if let Some(used_s) = used.max() {
+        note(format_args!(
+            "so that no update of the backup is repeated, a signature must begin after {}. \
+             `septet update` dates it back by 1 minute, and `nsupdate` by 5",
+            date(used_s.into())
+        ));
+    }
     for (name, rights) in &genesis.rights.keys {
         if rights.role != Role::Registrar {
             note(format_args!("{} begins with the role {}", printable(name), rights.role));

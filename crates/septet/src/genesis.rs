@@ -146,6 +146,7 @@ pub fn run(options: Options) -> Result<()> {
     restored.check_version(owners.frame().into_iter().chain([&zone.frame]))?;
     options.counts.check(&zone, &owners, is_trial)?;
     genesis.zone_digest = zone.trie.root();
+    restored.date_keys(&mut genesis, &zone.frame);
     files::write_json(out, &genesis)?;
     say(format_args!(
         "wrote {}: {} sites, {} registrars; names with no listed owner belong to {}",

@@ -26,6 +26,10 @@ pub struct Rights {
     /// Only in a genesis: the keys that were replaced before it. See [`Account::earlier_keys`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<Registrar>,
+    /// Only in a genesis: by the names of the registrars whose keys may have signed updates that are in
+    /// the backup, its Unix time.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub backup_dates: BTreeMap<String, u32>,
 }
 
 /// Those of one key.
@@ -87,6 +91,13 @@ impl Rights {
         *self == Self::default()
     }
 
+    /// The last inception with which an update of the registrar `name` can be in the backup. Rule: no such
+    /// update is executed, since no backup has the outcomes by which to tell that it has been.
+    pub fn used_until_s(&self, name: &str) -> Option<u32> {
+        let skew_s = (crate::MAX_CLOCK_SKEW_MS / 1000) as u32;
+        self.backup_dates.get(name).map(|it| it.saturating_add(skew_s))
+    }
+
     /// Adds them to the first `entries` of a cluster with these `registrars`, but for the suspensions.
     pub(crate) fn write(&self, entries: &mut Changes, registrars: &[Registrar]) {
         self.default_limits.write(entries, Owner::REGISTRY);
@@ -133,6 +144,6 @@ impl RightsProof {
         // A cluster that began without a brake has no entry for it.
         let deletions = Some(DeletionLimit::of(books, None));
         let default_limits = Limits { deletions, ..Limits::read(books, Owner::REGISTRY) };
-        Some(Rights { default_limits, keys: keys.collect(), revoked: Vec::new() })
+        Some(Rights { default_limits, keys: keys.collect(), ..Rights::default() })
     }
 }

@@ -28,3 +28,28 @@ fn no_site_or_operator_has_two_voices() {
     let share_a_key = |it: &mut Genesis| it.operators[1].public_key = it.operators[0].public_key;
     assert!(problem(share_a_key).contains("three operators"));
 }
+
+/// Bug 2094. The backup was made at the log's first date, by which the clocks may differ by 10 s.
+#[test]
+fn an_update_that_may_be_in_the_backup_is_not_executed() {
+    use septet_ledger::{testing, update};
+    let (mut keys, date_s) = (testing::Keys::new(1), ((1_u64 << 40) / 1000) as u32);
+    let (founders, zone) = ([(); 7].map(|()| keys.member(1)), Log::new(1, 1).genesis.zone);
+    let mut log = Log::of_zone(founders, keys, zone, |genesis| {
+        genesis.rights.backup_dates.insert("r1".into(), date_s);
+    });
+    log.make_key();
+    log.sign_zone();
+    log.idle(20_000);
+    let (origin, signer) = (log.cluster.origin.clone(), "r1.".parse().unwrap());
+    let outcomes = [date_s - 300, date_s + 10, date_s + 11].map(|inception| {
+        // An update of `quill.` without any record.
+        let message = b"\0\0\x28\0\0\x01\0\0\0\0\0\0\x05quill\0\0\x06\0\x01".to_vec();
+        let validity = septet_zone::Validity { inception, expiration: date_s + 600 };
+        let signed = update::sign(message, &signer, &testing::registrar_key(), validity);
+        let request = update::Request::parse(signed.into(), &origin).unwrap();
+        log.append(|block| block.updates.push(request.bytes().clone()));
+        log.state().outcome(&request)
+    });
+    assert_eq!(outcomes, [None, None, Some(Ok(()))]);
+}

@@ -73,9 +73,16 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     let new_key = machine.shell("ls keys/*.key");
     machine.succeed(&format!("{genesis} --origin quill. --registrars {new_key}"));
     let mut new = machine.json("new.json");
+    let dates = new["rights"].as_object_mut().unwrap().remove("backup_dates").unwrap();
+    assert_eq!(Vec::from_iter(dates.as_object().unwrap().keys()), ["r1", "r3", "r4"]);
     let replaced = new["rights"].as_object_mut().unwrap().remove("revoked");
     assert_eq!(replaced, Some(json!([saved["revoked"][0], saved["registrars"][1]])));
     assert_eq!((&new["rights"], kept(&saved, &new)), (&expected, [true, false, true, true, true]));
+
+    let plain = genesis.replace("--restore-registrars c-backup/registrars", "");
+    let keys = machine.shell("echo --origin quill. --registrars c/registrars/*.key");
+    machine.succeed(&format!("{} {keys}", plain.replace("new.json", "plain.json")));
+    assert_eq!(machine.json("plain.json")["rights"]["backup_dates"]["r2"], dates["r1"]);
 
     let _up = machine.up(&format!("--dir d {files} {options}"));
     assert_eq!(backup(&machine, "d")["rights"], expected);
