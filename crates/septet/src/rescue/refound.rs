@@ -71,7 +71,7 @@ pub struct Unfound {
     /// Confirms that no other survivors have founded this cluster again
     #[arg(long)]
     first: bool,
-    /// Begin above this serial: the highest that an earlier founding may have shown
+    /// Begin above this serial: the highest that an earlier founding, or the history after a snapshot, may have shown
     #[arg(long, value_name = "SERIAL")]
     above_serial: Option<u32>,
     /// Confirms that no site and no folder is left of the last founding, and gives up all that it has saved
@@ -91,7 +91,8 @@ impl Unfound {
                 is_found || self.nothing_left,
                 "nothing was found of the last founding, so all that it has saved would be lost. Its \
                  sites may be off, out of reach or at new addresses: give a folder of any of them, or \
-                 a backup of one, with --from. If there is none, add --nothing-left"
+                 a backup of one, with --from. If there is none, or you go back to snapshots, add \
+                 --nothing-left"
             );
             return Ok(());
         }

@@ -10,7 +10,7 @@ use std::{
 };
 
 const RENEW: &str = include_str!("../../../../../docs/runbooks/renew-signatures.md");
-const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
+pub(super) const REFOUND: &str = include_str!("../../../../../docs/runbooks/refound.md");
 pub(super) const SURVIVORS: [Site; 3] = [2, 5, 7];
 const LIFETIME_S: u64 = 14 * 86_400;
 
@@ -183,6 +183,16 @@ pub(super) fn refound_with(
     ports: &Ports,
     once_dealt: impl FnOnce(),
 ) -> Vec<Running> {
+    refound_by(REFOUND, shell, ports, once_dealt)
+}
+
+/// The same by a `runbook` with other options.
+pub(super) fn refound_by(
+    runbook: &str,
+    shell: &Shell,
+    ports: &Ports,
+    once_dealt: impl FnOnce(),
+) -> Vec<Running> {
     let new = |site| {
         let administrator = format!("administrators/site-{site}.administrator");
         shell
@@ -191,33 +201,33 @@ pub(super) fn refound_with(
             .with("ADMINISTRATOR", administrator)
     };
     for site in 1..=7 {
-        new(site).init(&step(REFOUND, "site init"), site, ports);
+        new(site).init(&step(runbook, "site init"), site, ports);
         shell.copy(&format!("new-{site}/card.json"), &format!("card-{site}.json"));
     }
-    shell.at(5).succeed(&step(REFOUND, "rescue propose-founding"));
-    shell.approve(&step(REFOUND, "operator approve"), "o2");
-    shell.at(5).fail(&step(REFOUND, "rescue deal"), "2 different operators");
-    shell.approve(&step(REFOUND, "operator approve"), "o3");
-    shell.approve_for_sites(&step(REFOUND, "operator approve"), &[2, 5]);
-    shell.at(5).fail(&step(REFOUND, "rescue deal"), "administrators of 3 different sites");
+    shell.at(5).succeed(&step(runbook, "rescue propose-founding"));
+    shell.approve(&step(runbook, "operator approve"), "o2");
+    shell.at(5).fail(&step(runbook, "rescue deal"), "2 different operators");
+    shell.approve(&step(runbook, "operator approve"), "o3");
+    shell.approve_for_sites(&step(runbook, "operator approve"), &[2, 5]);
+    shell.at(5).fail(&step(runbook, "rescue deal"), "administrators of 3 different sites");
     // A runbook that is pasted into a shell goes on after a step has failed.
-    let erase = step(REFOUND, "rescue erase");
+    let erase = step(runbook, "rescue erase");
     shell.at(5).fail(&erase, "new-genesis.json");
     shell.at(5).fail(&erase.replace("new-genesis", "genesis"), "founded on this one's estate");
-    shell.approve_for_sites(&step(REFOUND, "operator approve"), &[7]);
+    shell.approve_for_sites(&step(runbook, "operator approve"), &[7]);
     for site in SURVIVORS {
-        shell.at(site).succeed(&step(REFOUND, "rescue deal"));
+        shell.at(site).succeed(&step(runbook, "rescue deal"));
     }
     once_dealt();
-    shell.succeed(&step(REFOUND, "rescue found"));
+    shell.succeed(&step(runbook, "rescue found"));
     shell.copy("site-7/rescue/estate", "estate");
     shell.at(5).fail(&erase, "nothing was erased");
     let start = |site| {
-        new(site).succeed(&step(REFOUND, "rescue join"));
-        new(site).spawn(&(step(REFOUND, "site run") + " --refresh off"))
+        new(site).succeed(&step(runbook, "rescue join"));
+        new(site).spawn(&(step(runbook, "site run") + " --refresh off"))
     };
     let wardens = (1..=7).map(start).collect();
-    shell.succeed(&step(REFOUND, "cluster-file"));
+    shell.succeed(&step(runbook, "cluster-file"));
     wardens
 }
 

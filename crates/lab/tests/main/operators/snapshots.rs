@@ -2,7 +2,7 @@
 
 use super::{
     estates::{run_script, store_everywhere},
-    rescue::SURVIVORS,
+    rescue::{REFOUND, SURVIVORS},
     *,
 };
 use septet_lab::zone::Zone;
@@ -31,7 +31,12 @@ fn a_cluster_is_founded_from_three_snapshots_with_the_same_key_and_a_later_seria
     shell.at(5).fail(&settle.replace("--accept-loss", ""), "may lack saved updates");
     SURVIVORS.iter().for_each(|site| drop(shell.at(*site).succeed(&settle)));
     let ports = Ports::reserve().unwrap();
-    let _wardens = rescue::refound_with(&shell, &ports, || {});
+    // Bug 2096: the lost history may have come further than the usual leap.
+    let serial = serial + 100_000_000;
+    let refound = ["rescue propose-founding", "rescue deal"]
+        .iter()
+        .fold(REFOUND.to_owned(), |all, it| all.replace(&step(REFOUND, it), &step(&runbook, it)));
+    let _wardens = rescue::refound_by(&refound, &shell.with("SERIAL", serial), &ports, || {});
 
     let new = shell.wait_until_all_serve("new-cluster.json");
     let (code, printed) = shell.update("new-cluster.json", &cluster.key_file("r1"), &add("second"));
