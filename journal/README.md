@@ -822,6 +822,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2025](bug-2025-undo-stopped-by-a-scanner.md): a scanner that changed nothing stopped an `undo`.
 - [Bug 2026](bug-2026-undo-trips-over-its-own-deletion.md): `undo` tripped over its own deletion.
 - [Bug 2027](bug-2027-imported-records-stop-an-undo.md): imported records stopped an `undo`.
+- [Bug 2090](bug-2090-follow-sends-an-old-copy.md): `follow` put the cluster back to the copy in an old state folder.
+- [Bug 2091](bug-2091-undo-overrides-part-of-an-update.md): `undo` took back a request that came with another change.
+- [Bug 2092](bug-2092-undo-keeps-the-thiefs-glue.md): `undo` and `sync` kept a thief's glue and DS at a name whose imported server is invalid.
+- [Bug 2093](bug-2093-undo-after-a-restore-claims-success.md): `undo` exited with 0 for changes from before its history.
+- [Bug 2094](bug-2094-restored-cluster-repeats-an-update.md): a cluster that was founded on a backup executed an old update again.
+- [Bug 2095](bug-2095-deletions-serve-queued-glue.md): at `memory_mb`, deletions made the zone grow.
+- [Bug 2096](bug-2096-serial-after-snapshots.md): the serial could fall after going back to snapshots.
 - [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
 - [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
 - [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.

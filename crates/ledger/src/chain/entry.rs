@@ -54,6 +54,46 @@ impl Change {
 /// One update can change a name's records, its owner and its holds.
 pub type What = [Option<Change>; 3];
 
+/// Some parts of a name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Parts(u8);
+
+#[allow(missing_docs, reason = "the names say it all")]
+impl Parts {
+    pub const NONE: Self = Self(0);
+    pub const NS: Self = Self(1);
+    pub const DS: Self = Self(2);
+    pub const GLUE: Self = Self(4);
+    pub const OWNER: Self = Self(8);
+    pub const HOLDS: Self = Self(16);
+    pub const ALL: Self = Self(31);
+
+    /// The part to which the records of this type belong.
+    pub fn of(rtype: Rtype) -> Self {
+        match rtype {
+            Rtype::NS => Self::NS,
+            Rtype::DS => Self::DS,
+            _ => Self::GLUE,
+        }
+    }
+
+    pub fn with(self, more: Self) -> Self {
+        Self(self.0 | more.0)
+    }
+
+    pub fn has(self, part: Self) -> bool {
+        self.0 & part.0 != 0
+    }
+
+    fn others(self) -> Self {
+        Self(!self.0 & Self::ALL.0)
+    }
+}
+
+/// The key's number has three bytes, and the fourth has the parts that were not asked for. So an entry
+/// of level 9, whose number has all four, says that any part may have been.
+const KEY_NUMBER_BITS: u32 = 24;
+
 /// A name's owner, if it has one, and its marks.
 pub type Status = (Option<Owner>, Marks);
 
@@ -63,6 +103,8 @@ pub(crate) struct Note {
     pub what: What,
     /// The holds afterwards, if they have changed.
     pub new_holds: Option<Holds>,
+    /// See [`Entry::asked`].
+    pub asked: Parts,
     bytes: Vec<u8>,
 }
 
@@ -88,12 +130,13 @@ impl Note {
             }
         }
         let [old, new] = sides.map(|((_, marks), _)| marks.holds);
-        Self { name, what, new_holds: (old != new).then_some(new), bytes }
+        Self { name, what, new_holds: (old != new).then_some(new), asked: Parts::ALL, bytes }
     }
 
     /// What [`Entry::read`] reads.
     pub(super) fn into_entry(mut self, by: Author, key_number: u32) -> Vec<u8> {
-        put(&mut self.bytes, &(by, key_number));
+        let unasked = u32::from(self.asked.others().0);
+        put(&mut self.bytes, &(by, key_number | unasked << KEY_NUMBER_BITS));
         self.bytes
     }
 }
@@ -147,6 +190,9 @@ pub struct Entry {
     pub key_number: u32,
     /// What happened.
     pub what: What,
+    /// The parts that the update has spoken of, whether it has changed them or found them as it asked.
+    /// All of them where that is not noted: for an order, a creation, a confirmation, and at level 9.
+    pub asked: Parts,
     /// The name as it was.
     pub before: Side,
     /// The name as it became.
@@ -169,13 +215,15 @@ impl Entry {
             Some(Side { owner, marks, records: (0..count).map(record).collect::<Option<_>>()? })
         };
         let (mut before, after) = (side()?, side()?);
-        let (by, key_number) = take(bytes)?;
+        let (by, last): (_, u32) = take(bytes)?;
+        let (key_number, unasked) = (last % (1 << KEY_NUMBER_BITS), last >> KEY_NUMBER_BITS);
+        let asked = Parts(unasked as u8).others();
         // Level 9 noted the records below a name that an order had freed, although they stayed.
         // No other order takes an owner away without a record of the name itself.
         let is_freed = matches!(by, Author::Operators(_)) && before.owner.is_some();
         if is_freed && after.owner.is_none() && before.records.iter().all(|it| it.name != name) {
             before.records.clear();
         }
-        Some(Self { name, by, key_number, what, before, after })
+        Some(Self { name, by, key_number, what, asked, before, after })
     }
 }

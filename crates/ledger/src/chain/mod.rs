@@ -22,7 +22,7 @@ mod recorder;
 mod tests;
 mod volume;
 
-pub use entry::{Author, Change, Entry, Side, What};
+pub use entry::{Author, Change, Entry, Parts, Side, What};
 pub(crate) use entry::{Note, Status};
 pub(crate) use head::Head;
 pub use head::{MAX_VOLUMES, WINDOW_NAMES};

@@ -39,6 +39,11 @@ pub(crate) fn notes_only_changes(level: Level) -> bool {
     level < Level::V8
 }
 
+/// Below level 10 the history does not say which parts of a name an update has spoken of.
+pub(crate) fn notes_no_parts(level: Level) -> bool {
+    level < Level::V10
+}
+
 /// Whether a name takes room in the quota even without records, before and after an edit. Below level 8
 /// it does so only after an edit that `undelegates` it.
 pub(crate) fn owners_that_count(level: Level, undelegates: bool) -> Option<[bool; 2]> {

@@ -12,7 +12,7 @@ use super::{
     view::{Found, Standing, View},
     wire::Entry,
 };
-use crate::registry::Role;
+use crate::{chain::Parts, legacy, registry::Role};
 use domain::base::iana::{Class, Rtype};
 use septet_zone::{Owner, answer::is_within, names::path};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +54,17 @@ pub(super) fn edits<'a>(
                     .unless(owner == sender.owner || sender.role != Role::Registrar)?;
                 Refusal::Locked.unless(!found.marks.is_locked)?;
                 mentions.for_pages.insert(cut);
-                records_after(&mut edits, cut, owner, found)
+                let asked = match &directive {
+                    _ if legacy::updates::notes_no_parts(sender.level) => Parts::ALL,
+                    Some(Directive::Hold(_)) => Parts::HOLDS,
+                    Some(Directive::Owner(_)) => Parts::OWNER,
+                    Some(_) => Parts::ALL,
+                    None if rtype == Rtype::ANY && name == cut => {
+                        Parts::NS.with(Parts::DS).with(Parts::GLUE)
+                    }
+                    None => Parts::of(rtype),
+                };
+                records_after(&mut edits, cut, (owner, asked), found)
             }
             None => {
                 // Any other key could push the whole history out with names that cost it nothing.
@@ -149,7 +159,7 @@ fn claim<'a>(
         let found = zone.find(cut);
         Refusal::Reserved.unless(!matches!(found.standing, Standing::Reserved))?;
         Refusal::AboveOtherNames.unless(matches!(found.standing, Standing::Free))?;
-        let records = records_after(edits, cut, sender, found);
+        let records = records_after(edits, cut, (sender, Parts::ALL), found);
         rrset.iter().for_each(|record| records.add(*record));
     }
     Ok(())
@@ -158,7 +168,7 @@ fn claim<'a>(
 fn records_after<'a, 'e>(
     edits: &'e mut Edits<'a>,
     cut: &'a [u8],
-    owner: Owner,
+    (owner, asked): (Owner, Parts),
     Found { standing, records: before, marks }: Found<'a>,
 ) -> &'e mut Records<'a> {
     let unchanged = || Edit {
@@ -174,6 +184,9 @@ fn records_after<'a, 'e>(
         marks,
         holds: marks.holds,
         neighbour: None,
+        asked,
     };
-    &mut edits.entry(cut).or_insert_with(unchanged).after
+    let edit = edits.entry(cut).or_insert_with(unchanged);
+    edit.asked = edit.asked.with(asked);
+    &mut edit.after
 }

@@ -1,6 +1,7 @@
 //! What an update does to one delegation.
 
 use super::{Refusal, limits::MAX_GLUE, records::Records};
+use crate::chain::Parts;
 use domain::base::iana::Rtype;
 use septet_zone::{
     Neighbour, Owner,
@@ -29,6 +30,8 @@ pub(super) struct Edit<'a> {
     pub holds: Holds,
     /// Once it has been looked for.
     pub neighbour: Option<Neighbour>,
+    /// See [`Entry::asked`](crate::chain::Entry::asked).
+    pub asked: Parts,
 }
 
 impl Edit<'_> {

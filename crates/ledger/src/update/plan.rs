@@ -142,7 +142,9 @@ fn note_of(edit: &Edit, name: Name) -> Note {
     let holds = if edit.deletes() { Holds::NONE } else { edit.holds };
     let after = ((!edit.deletes()).then_some(edit.owner), Marks { holds, ..edit.marks });
     let sides = [(before, edit.before.as_slice()), (after, edit.after.as_slice())];
-    Note::new(name, history_of(edit), sides)
+    let mut note = Note::new(name, history_of(edit), sides);
+    note.asked = edit.asked;
+    note
 }
 
 fn history_of(edit: &Edit) -> What {

@@ -7,7 +7,7 @@ mod trail;
 
 use crate::{
     older_sites,
-    process::{log_to_stderr, note, say},
+    process::{log_to_stderr, say},
     progress::Progress,
     show::NO_PROOF_OF_NAMES,
     stamp::NO_PROOF,
@@ -27,7 +27,7 @@ use anyhow::{Context, Result, bail, ensure};
 use septet_client::{Cluster, NameReader, RegistrarKey, operators};
 use septet_ledger::{
     Level, Role,
-    chain::{self, Author, Dated},
+    chain::{Author, Dated, Parts, Volume},
     history::{LastChanges, Registrars, Since},
     names_proof::{Found, MAX_NAMES},
 };
@@ -232,17 +232,29 @@ fn read_trails(
         bail!("the changes until {} are forgotten: give a later --since", date(until_s.into()));
     }
     let (volumes, mut trails) = (Vec::from_iter(chain.volumes()), BTreeMap::<Name, Trail>::new());
-    let begins_late =
-        volumes.last().is_some_and(|it| it.changes.start > 0 && is_recent(it.latest_s));
-    if begins_late && chain.forgotten_until_s().is_none() {
-        note("warning: changes from before the raise to level 9 cannot be taken back");
+    let read = |volume: &Volume| {
+        chain.changes(volume, None, &archive).with_context(|| {
+            format!("no site gives the changes just before {}", date(volume.latest_s.into()))
+        })
+    };
+    let oldest = volumes.last().expect("one is open");
+    let begins_late = proven.has_earlier_life || oldest.changes.start > 0;
+    if begins_late
+        && chain.forgotten_until_s().is_none()
+        && (oldest.changes.is_empty() || is_recent(oldest.latest_s))
+    {
+        let first_s = read(oldest)?.first().map_or(proven.claim.time_ms, |it| it.time_ms) / 1000;
+        ensure!(
+            first_s <= since_ms / 1000,
+            "the history has no change before {0}, and lacks those from before a backup or the raise \
+             to level 9. Give --since {0} for the later ones. For earlier ones, go back to an export: \
+             see docs/runbooks/undo.md",
+            date(first_s)
+        );
     }
     let mut scanners = BTreeMap::new();
     for volume in volumes.iter().rev().skip_while(|it| !is_recent(it.latest_s)) {
-        let changes = chain.changes(volume, None, &archive).with_context(|| {
-            format!("no site gives the changes just before {}", date(volume.latest_s.into()))
-        })?;
-        for Dated { number, time_ms, entry, .. } in changes {
+        for Dated { number, time_ms, entry, .. } in read(volume)? {
             if entry.by == Author::Registrar(by) && time_ms >= since_ms {
                 trails.entry(entry.name.clone()).or_default().note_own(&entry, number);
                 continue;
@@ -254,8 +266,8 @@ fn read_trails(
             }) {
                 if let Some(trail) = trails.get_mut(&name) {
                     let author = proven.registrars.tell_author(entry.by);
-                    let is_scanner = match (entry.by, entry.what[0]) {
-                        (Author::Registrar(it), Some(chain::Change::Confirmed)) => {
+                    let is_scanner = match entry.by {
+                        Author::Registrar(it) if entry.asked == Parts::ALL => {
                             *scanners.entry(it).or_insert_with(|| is_ds_only(cluster, &author))
                         }
                         _ => false,

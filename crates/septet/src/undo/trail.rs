@@ -9,7 +9,7 @@ mod tests;
 use crate::sync::zone::{is_glue, sorted};
 use domain::base::iana::Rtype;
 use septet_ledger::{
-    chain::{Author, Change, Entry},
+    chain::{Author, Change, Entry, Parts},
     names_proof::Found,
 };
 use septet_zone::{Name, Owner, Record, marks::Holds};
@@ -44,6 +44,16 @@ impl Earlier {
     fn leave(&mut self, name: &Name, rrsets: &BTreeSet<Rrset>) {
         let has_servers = rrsets.contains(&(name.clone(), Rtype::NS));
         self.rrsets.retain(|it, _| !rrsets.contains(it) && (!has_servers || it.1 == Rtype::DS));
+    }
+
+    /// The same for whole `parts`. A name keeps its owner only with all else.
+    fn leave_parts(&mut self, parts: Parts) {
+        if parts.has(Parts::OWNER) && self.owner.is_some() {
+            *self = Self::default();
+        }
+        let parts = if parts.has(Parts::NS) { parts.with(Parts::GLUE) } else { parts };
+        self.rrsets.retain(|it, _| !parts.has(Parts::of(it.1)));
+        self.holds.take_if(|_| parts.has(Parts::HOLDS));
     }
 
     fn restore(&self, now: &Found) -> Found {
@@ -112,26 +122,28 @@ impl Trail {
         free.leave(&entry.name, &own);
     }
 
-    /// `is_ds_only` tells the role of the `author`, which matters only for a confirmation.
+    /// `is_ds_only` tells the role of the `author`, which matters only if `entry` does not say what was
+    /// asked for.
+    ///
+    /// Rule: what another has asked for stays, even if it was so already. Where the chain does not tell
+    /// what that was, it is all that it could be.
     pub fn note_other(&mut self, entry: &Entry, author: String, is_ds_only: bool) {
         self.other = Some(author);
-        match entry.what[0] {
-            Some(Change::Confirmed) => self.note_confirmation(entry, is_ds_only),
-            _ => self.note_change(entry),
+        let has_changed = entry.what[0] != Some(Change::Confirmed);
+        if has_changed {
+            self.note_change(entry);
         }
-    }
-
-    /// A confirmation does not say what its author has asked for, so it claims all that this could be.
-    fn note_confirmation(&mut self, Entry { name, by, .. }: &Entry, is_ds_only: bool) {
-        let has_registrar = self.owner.is_some_and(|it| it != Owner::REGISTRY);
-        match by {
-            Author::Registrar(_) if is_ds_only => {
-                self.free.rrsets.remove(&(name.clone(), Rtype::DS));
-            }
+        self.free.leave_parts(match entry.by {
+            Author::Registrar(_) if is_ds_only => Parts::DS,
+            Author::Registrar(_) => entry.asked,
+            // An order asks for one thing.
+            Author::Operators(_) if has_changed => Parts::NONE,
             // Only `disown` could have asked for more, and it would have changed such a name.
-            Author::Operators(_) if has_registrar => self.free.holds = None,
-            _ => self.free = Earlier::default(),
-        }
+            Author::Operators(_) if self.owner.is_some_and(|it| it != Owner::REGISTRY) => {
+                Parts::HOLDS
+            }
+            Author::Operators(_) => Parts::ALL,
+        });
     }
 
     fn note_change(&mut self, entry @ Entry { name, before, after, what, .. }: &Entry) {

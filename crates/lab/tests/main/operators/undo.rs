@@ -175,6 +175,30 @@ fn undo_minds_just_what_others_have_asked_for() {
     assert_eq!(records("both"), json!([]));
 }
 
+/// Bug 2091. Each update of r3 changes one part, and finds another as it asks.
+#[test]
+fn undo_leaves_what_an_update_has_asked_for_beside_its_change() {
+    let names = ["moved", "held", "released", "host", "other"];
+    let zone = |it| format!("{it}.quill. 60 NS old.\n{it}.quill. {DS}\n");
+    let (cluster, shell) = scene(&(names.map(zone).concat() + "a.host.quill. 60 A 192.0.2.1\n"));
+    let unsign = |it| format!("update delete {it}.quill. DS\n");
+    cluster.save("r3", "hold released.quill.");
+    let harm = ["moved", "held", "other"].map(unsign).concat();
+    cluster.save("r2", &format!("{harm}release released.quill.\nupdate delete a.host.quill."));
+    cluster.save("r3", &(unsign("moved") + &redirect("moved", "new")));
+    cluster.save("r3", &(unsign("held") + "hold held.quill."));
+    cluster.save("r3", &(unsign("released") + "release released.quill."));
+    cluster.save("r3", &(unsign("host") + "update delete a.host.quill."));
+    cluster.save("r3", "hold other.quill.");
+
+    let (code, printed) = shell.run(&nth_step(RUNBOOK, "undo", 1));
+    let summary = "1 names to restore, 4 changed by others since";
+    assert!(code == Some(3) && printed.contains(summary), "{printed}");
+    let count = |it| shown(&shell, it, "records").as_array().unwrap().len();
+    assert_eq!(names.map(count), [1, 1, 1, 1, 2]);
+    assert_eq!(shown(&shell, "released", "state"), "delegated");
+}
+
 #[test]
 fn undo_and_sync_restore_what_the_rules_allow_of_imported_records() {
     let many = String::from_iter((0..14).map(|it| format!("many.quill. 60 NS ns{it}.\n")));
@@ -199,6 +223,30 @@ fn undo_and_sync_restore_what_the_rules_allow_of_imported_records() {
         assert_eq!(shown(&shell, "odd", "state"), "held");
         cluster.save("r3", "release odd.quill.");
     }
+}
+
+/// Bug 2093.
+#[test]
+fn undo_refuses_a_date_before_the_history_of_a_cluster_that_was_founded_on_a_backup() {
+    let (lost, shell) = scene("bank.quill. 60 NS old.\npen.quill. 60 NS old.\n");
+    lost.save("r2", &redirect("bank", "evil"));
+    shell.succeed("export --cluster cluster.json --backup backup");
+    let [zone, owners] = ["zone", "owners"]
+        .map(|it| std::fs::read_to_string(shell.folder.join("backup").join(it)).unwrap());
+    drop(lost);
+    let builder = Cluster::builder().sites(4).zone_text("quill.", &zone).owners_text(&owners);
+    let cluster = builder.registrars(4).args(["--refresh", "off"]).start();
+    let shell = Shell::of(&cluster).with("BACKEND", cluster.key_file("r1").display());
+    let shell = shell.with("REGISTRAR", "r1").with("TIME", "2020-01-01T00:00:00Z");
+    let undo = nth_step(RUNBOOK, "undo", 1);
+    shell.fail(&undo, "go back to an export");
+
+    cluster.save("r1", &redirect("pen", "evil"));
+    let (code, printed) = shell.run(&undo);
+    assert_eq!(code, Some(1), "{printed}");
+    let first = printed.split("Give --since ").nth(1).unwrap().split(' ').next().unwrap();
+    shell.with("TIME", first).succeed(&undo);
+    assert_eq!(shown(&shell, "pen", "records"), json!(["pen.quill. 60 NS old."]));
 }
 
 /// It should be delegated again, but no update may name such a server.

@@ -33,8 +33,9 @@ fn undone(first: &str, steps: &[(By, &str)]) -> Found {
             false => (Change::Changed, [&now, &next].map(side)),
         };
         let by = if who == Order { Author::Operators([0; 8]) } else { Author::Registrar(Owner(2)) };
+        let asked = if next == now { Parts::ALL } else { Parts::NS };
         let entry =
-            Entry { name, by, key_number: 0, what: [Some(what), None, None], before, after };
+            Entry { name, by, key_number: 0, what: [Some(what), None, None], asked, before, after };
         match who {
             Thief => trail.note_own(&entry, number),
             _ => trail.note_other(&entry, String::new(), who == Scanner),
