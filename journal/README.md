@@ -71,6 +71,7 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 - [flat-batches](flat-batches.md): an update's way from its socket to its acknowledgment.
 - [bug-392-many-registrars](bug-392-many-registrars.md): an overload from thousands of registrars.
 - [cost-of-an-update](cost-of-an-update.md): the roofline, and what each change gained in execution, the tries, signing and the disk.
+- [execution-and-tries](execution-and-tries.md): a second pass over the same stages, and the hashes that a packed bucket does not keep.
 - [parallel-execution](parallel-execution.md): planning a block's updates on several threads, and how that was checked.
 - [streaming-import](streaming-import.md): an import that parses on all cores and sorts in scratch files.
 - [first-signing-in-segments](first-signing-in-segments.md): unsigned segments, and a first signing without special cases in the store.
