@@ -89,6 +89,10 @@ impl<T> Awaited<T> {
         self.open.len()
     }
 
+    pub fn keep_warm(&self) {
+        crate::listener::keep_warm(&*self.mailbox);
+    }
+
     pub fn insert(&mut self, update: T) -> ReplyTo {
         ReplyTo { mailbox: Some(self.mailbox.clone()), ticket: self.open.insert(update) }
     }

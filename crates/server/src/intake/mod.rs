@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep};
 use self::held::HeldBack;
 pub use self::held::{Loan, Loans};
 use self::submitted::{Open, Submitted, Waiting};
-use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush, yield_within_turn};
+use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush, keep_warm, yield_within_turn};
 use crate::lobby::Lobby;
 use crate::mailbox::Reply;
 use crate::respond::VERDICT_BYTES;
@@ -242,6 +242,10 @@ impl<To: Send + 'static> Clerk<To> {
     /// For a clerk of one sender, which rests after a forgery and gives way in a rush. It tells `slot` of
     /// the sender's genuine updates.
     pub fn of_connection(self, rush: &Rush, slot: Arc<Slot>, loans: Loans) -> Self {
+        keep_warm(&*slot);
+        keep_warm(&self.queue.submitted);
+        self.queue.sequencer.keep_warm();
+        self.queue.submitted().keep_warm();
         self.queue.submitted().slot = Some(slot);
         Self { loans: Some(loans), ..self.in_rush(rush) }
     }

@@ -86,6 +86,10 @@ impl<To> Submitted<To> {
         }
     }
 
+    pub fn keep_warm(&self) {
+        self.awaited.keep_warm();
+    }
+
     /// The updates that have had no reply.
     pub fn unanswered(&self) -> usize {
         self.queued + self.awaited.len() + self.withheld.len()

@@ -79,6 +79,12 @@ impl<T> FairQueue<T> {
         Some((task.flatten()?, self.last_class))
     }
 
+    /// The task that is likely to be next.
+    pub fn peek(&self) -> Option<&T> {
+        let first = |class: usize| self.classes[class].waiting.values().next();
+        self.accounts.get(first(self.last_class ^ 1).or(first(self.last_class))?)?.tasks.front()
+    }
+
     pub fn charge(&mut self, source: IpAddr, class: usize, time: Duration) {
         let start = self.change(source, |account| {
             account.credit = account.credit.saturating_sub(time);
@@ -170,6 +176,15 @@ mod tests {
         client_turns(&mut queue, false, 1_000);
         (1..=STRANGERS).for_each(|it| queue.push(source(it), false, it));
         assert!(client_turns(&mut queue, false, 3 * STRANGERS) >= 2);
+    }
+
+    #[test]
+    fn a_peek_shows_the_task_that_comes_next() {
+        let mut queue = FairQueue::new();
+        (0..9).for_each(|it| queue.push(source(it % 4), it % 4 == 3, it));
+        for _ in 0..10 {
+            assert_eq!(queue.peek().copied(), queue.pop().map(|(task, _)| task));
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@
 //! Rule: nothing that can be done without a registrar's key earns a larger share of either.
 
 mod fair_queue;
+mod footprint;
 mod slots;
 mod stopwatch;
 mod turns;
@@ -25,6 +26,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+pub(crate) use self::footprint::keep_warm;
 use self::slots::Slots;
 pub(crate) use self::turns::{
     Turns, end_turn, end_turn_if_long, end_turn_in_rush, yield_within_turn,

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 use tokio::task::{coop, yield_now};
 
 use super::fair_queue::FairQueue;
+use super::footprint::Footprint;
 use super::stopwatch::Stopwatch;
 
 /// A task that has more to do ends its turn after about this long.
@@ -121,6 +122,7 @@ struct Task {
     is_listed: bool,
     /// Locked after the queues, if both are.
     state: Mutex<State>,
+    footprint: Mutex<Footprint>,
     /// None once it has ended. Locked throughout a turn.
     work: Mutex<Option<BoxFuture<'static, ()>>>,
 }
@@ -165,10 +167,12 @@ impl Turns {
     {
         let (turns, (sender, output)) = (self.clone(), oneshot::channel());
         let work = AssertUnwindSafe(work).catch_unwind().map(|output| drop(sender.send(output)));
-        let (state, work) = (State::Asleep.into(), Some(work.boxed()).into());
+        let work = work.boxed();
+        let (state, footprint) = (State::Asleep.into(), Footprint::of(&*work).into());
+        let work = Some(work).into();
         async move {
             turns.runtime.get_or_init(Handle::current);
-            let task = Owned(Arc::new(Task { turns, source, is_listed, state, work }));
+            let task = Owned(Arc::new(Task { turns, source, is_listed, state, footprint, work }));
             task.0.wake_by_ref();
             output.await.expect("only its owner ends a task").unwrap_or_else(|it| resume_unwind(it))
         }
@@ -224,6 +228,9 @@ impl Turns {
             None => queues.spare_threads += 1,
             Some(_) => {}
         }
+        let after_it = queues.fair[0].peek().cloned();
+        drop(queues);
+        after_it.into_iter().for_each(|task| lock(&task.footprint).prefetch());
         next
     }
 
@@ -257,6 +264,7 @@ impl Task {
             }
         }
         drop(work);
+        lock(&self.footprint).add_named();
         TURN_BEGAN.set(None);
         let time = watch.stop().min(MAX_CHARGE);
 

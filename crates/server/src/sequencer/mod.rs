@@ -148,6 +148,10 @@ impl Sequencer {
         is_full.then(Instant::now).or(table.refused_at.map(|at| at + TIME_TO_SEND_AGAIN))
     }
 
+    pub(crate) fn keep_warm(&self) {
+        crate::listener::keep_warm(&*self.table);
+    }
+
     /// Puts `message` behind all so far. Anything but a well-framed UPDATE overlaps nothing.
     pub fn enter(&self, message: &[u8], claim: Option<Claim>) -> Place {
         self.enter_knowing(message, claim, None, Dated::InDoubt)
