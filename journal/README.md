@@ -69,6 +69,7 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 - [peak-with-faults](peak-with-faults.md): why two faults at the peak stopped updates beside a slow site, and how that site now stays close behind.
 - [slow-site](slow-site.md): what a site spends while it is behind, and what was taken off.
 - [flat-batches](flat-batches.md): an update's way from its socket to its acknowledgment.
+- [intake-cost](intake-cost.md): what that way costs with 3,000 registrars, and what an overload then saves.
 - [bug-392-many-registrars](bug-392-many-registrars.md): an overload from thousands of registrars.
 - [cost-of-an-update](cost-of-an-update.md): the roofline, and what each change gained in execution, the tries, signing and the disk.
 - [execution-and-tries](execution-and-tries.md): a second pass over the same stages, and the hashes that a packed bucket does not keep.
@@ -885,3 +886,6 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2063](bug-2063-mirror-whose-date-is-held-back.md): a thief could keep a mirror by holding its date back.
 - [Bug 2035](bug-2035-follow-agrees-with-a-stale-copy.md): `follow` agreed with its own stale copy, and then undid a release or a takedown.
 - [Bug 2036](bug-2036-retire-key-credits-a-stray-banner.md): `retire-key` credited a reply to the server of an earlier banner.
+- [Bug 2070](bug-2070-a-batch-passes-the-share.md): a whole batch got past a registrar's share in an overload.
+- [Bug 2071](bug-2071-a-pause-lets-a-flood-in.md): each pause in an overload let a new flood in.
+- [Bug 2072](bug-2072-callers-use-up-the-descriptors.md): a stream of callers used up a replica's descriptors.
