@@ -1,8 +1,10 @@
 //! BLAKE3's compression function, compiled once for each set of instructions. The names are those
 //! of section 2 of its specification.
 
-use super::blake3::{Words, add, rotate_right, splat, xor};
-use crate::{hash::Mode, nonce::Block};
+use super::blake3::{Words, add, integers, rotate_right, splat, xor};
+use super::limbs::{WIDTH, add_low, from_lanes, sub, to_lanes, widen};
+use crate::hash::{LANES, Mode};
+use crate::nonce::{self, Block, Stretch};
 
 pub const BLOCK_BYTES: usize = 64;
 const IV: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
@@ -22,18 +24,47 @@ pub const CHUNK_END: u32 = 2;
 pub const ROOT: u32 = 8;
 
 vectorized! {
-    /// The hash of `message` under each lane's key.
-    pub fn hash_block(keys: &[Words; 8], message: &Block) -> [Words; 8] {
+    pub fn nonce_columns(stretch: Stretch, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> [i64; 16] {
+        // The products are of unsigned integers, so those of either sign are summed apart.
+        let mut sums = [[from_lanes([0; WIDTH]); 16 / WIDTH]; 2];
+        for (seeds, weights) in seeds.chunks(LANES).zip(weights.chunks(LANES)) {
+            for (words, weight) in integers(stretch, seeds, input).iter().zip(weights) {
+                let size = from_lanes([weight.unsigned_abs().into(); WIDTH]);
+                for (sum, words) in sums[usize::from(*weight < 0)].iter_mut().zip(words.as_chunks().0) {
+                    *sum = add_low(*sum, widen(words), size);
+                }
+            }
+        }
+        std::array::from_fn(|at| to_lanes(sub(sums[0][at / WIDTH], sums[1][at / WIDTH]))[at % WIDTH].cast_signed())
+    }
+
+    /// The integer of each lane's **secret** seed, by word.
+    pub fn stretched(stretch: Stretch, seeds: &[Words; 8], input: &[u8; 32]) -> [Words; 16] {
+        let mut words = [splat(0); 16];
+        match stretch {
+            Stretch::Twice => {
+                for (number, half) in (0..2).zip(words.chunks_mut(8)) {
+                    half.copy_from_slice(&hash_block(seeds, &nonce::block(number, input))[..8]);
+                }
+            }
+            Stretch::Extended => words = hash_block(seeds, &nonce::block(2, input)),
+        }
+        words
+    }
+
+    /// The first 64 bytes of the hash of `message` under each lane's key.
+    fn hash_block(keys: &[Words; 8], message: &Block) -> [Words; 16] {
         let (mut bytes, mut block) = ([0; BLOCK_BYTES], [splat(0); 16]);
         bytes[..message.len()].copy_from_slice(message);
         for (words, word) in block.iter_mut().zip(bytes.as_chunks().0) {
             *words = splat(u32::from_le_bytes(*word));
         }
         let flags = splat(Mode::Keyed as u32 | CHUNK_START | CHUNK_END | ROOT);
-        compress(keys, block, splat(message.len() as u32), flags)
+        compress(keys, &block, splat(message.len() as u32), flags)
     }
 
-    pub fn compress(chaining: &[Words; 8], m: [Words; 16], length: Words, flags: Words) -> [Words; 8] {
+    /// The first half of the result is the next chaining value.
+    pub fn compress(chaining: &[Words; 8], m: &[Words; 16], length: Words, flags: Words) -> [Words; 16] {
         // The chunk counter is zero.
         let mut v = [splat(0); 16];
         v[..8].copy_from_slice(chaining);
@@ -54,11 +85,10 @@ vectorized! {
             )*};
         }
         rounds!(0 1 2 3 4 5 6);
-        let mut output = *chaining;
         for at in 0..8 {
-            output[at] = xor(v[at], v[at + 8]);
+            (v[at], v[at + 8]) = (xor(v[at], v[at + 8]), xor(v[at + 8], chaining[at]));
         }
-        output
+        v
     }
 
     fn g<const A: usize, const B: usize, const C: usize, const D: usize>(v: &mut [Words; 16], x: Words, y: Words) {

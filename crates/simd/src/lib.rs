@@ -1,7 +1,7 @@
 //! Curve25519, P-256 and SHA-512 on eight values at once, and BLAKE3 on sixteen, in the lanes of AVX-512 or AVX2.
 //!
-//! **Rule:** secrets go only to [`nonce::derive`], [`FixedBase::times_each`] and
-//! [`FixedBase::confirms`]. Those take constant time, which a test checks step by step.
+//! **Rule:** secrets go only to [`nonce::sum`], [`checksum::of`], [`FixedBase::times_each`],
+//! [`FixedBase::confirms`] and [`p256::Arithmetic::times_base`]. Those take constant time, which a test checks step by step.
 //!
 //! **Rule:** every result is the one that `curve25519-dalek`, `p256`, `sha2` or `blake3` gives, so replicas with and
 //! without these instructions agree. [`compare`] checks that at each start, in the tests and in the
@@ -18,11 +18,13 @@ mod avx512;
 #[cfg_attr(target_arch = "x86_64", path = "x86.rs")]
 mod backend;
 pub mod challenge;
+pub mod checksum;
 pub mod compare;
 pub mod hash;
 mod key_tables;
 pub mod nonce;
 pub mod p256;
+mod plan;
 mod prefetch;
 #[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
 mod single_step;

@@ -11,11 +11,30 @@ use std::{
     sync::LazyLock,
 };
 
-/// What is hashed: the number of a half, and the input.
-pub(crate) type Block = [u8; 33];
+/// How a seed and an input become an integer of 512 bits, which has no bias to speak of.
+#[derive(Clone, Copy, Debug)]
+pub enum Stretch {
+    /// The keyed BLAKE3 of 0 and the input, and above it that of 1 and the input. Signatures depend
+    /// on their nonces, so those stay with this.
+    Twice,
+    /// 64 bytes of the keyed BLAKE3 of 2 and the input, which cost half as much.
+    Extended,
+}
 
-/// With weights of 16 bits, this keeps a sum of 32-bit words below 2^57.
-const MAX_SEEDS: usize = 1 << 10;
+/// What is hashed: that number, and the input.
+pub(crate) type Block = [u8; 33];
+/// The integers of up to sixteen seeds, each with the least word first.
+pub(crate) type Integers = [[u32; 16]; LANES];
+
+#[inline]
+pub(crate) fn block(number: u8, input: &[u8; 32]) -> Block {
+    let mut block = [number; 33];
+    block[1..].copy_from_slice(input);
+    block
+}
+
+/// Of all weights together, each times all factors. It keeps a sum of 32-bit words below 2^57.
+const MAX_WEIGHT: i64 = 1 << 25;
 /// More than such a sum can carry out of its last word, so adding it leaves no carry negative.
 const BIAS: u32 = 1 << 26;
 
@@ -67,62 +86,79 @@ impl Modulus {
 
 /// The [`sum`] as a scalar of Ed25519. It is reduced only once.
 pub fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
-    reduce(&sum(simd, seeds, weights, input))
+    reduce(&sum(simd, Stretch::Twice, seeds, weights, [(1, *input)]))
 }
 
-/// The sum of one integer for each seed, times that seed's weight. The integer has 512 bits, so
-/// that it has no bias to speak of: the keyed BLAKE3 of 0 and `input`, and above it that of 1 and
-/// `input`.
+/// The sum of one integer for each seed and input, times that seed's weight and that input's factor.
 ///
 /// # Panics
 ///
-/// Unless there is one weight for each seed, and at most 1,024.
-pub fn sum(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Sum {
-    assert!(seeds.len() == weights.len() && seeds.len() <= MAX_SEEDS);
-    let (mut block, mut sums) = ([0; 33], [[0_i64; 8]; 2]);
-    block[1..].copy_from_slice(input);
-    for (half, sums) in (0..2).zip(&mut sums) {
-        block[0] = half;
-        for (group, seeds) in seeds.chunks(LANES).enumerate() {
-            let weights = &weights[group * LANES..][..seeds.len()];
-            let hashes = match simd {
-                Some(simd) => simd.hash_with_each(seeds, &block),
-                None => hash_with_each(seeds, &block),
-            };
-            for (lane, &weight) in weights.iter().enumerate() {
-                for (at, sum) in sums.iter_mut().enumerate() {
-                    *sum =
-                        sum.wrapping_add(i64::from(hashes[at][lane]).wrapping_mul(weight.into()));
-                }
-            }
+/// Unless there is one weight for each seed, and the weights' sizes times the factors add up to 2^25 at most.
+pub fn sum(
+    simd: Option<Simd>,
+    stretch: Stretch,
+    seeds: &[[u8; 32]],
+    weights: &[i16],
+    inputs: impl IntoIterator<Item = (u16, [u8; 32])>,
+) -> Sum {
+    let (mut sums, mut factors) = ([0_i64; 16], 0);
+    for (factor, input) in inputs {
+        let columns = match simd {
+            Some(simd) => simd.nonce_columns(stretch, seeds, weights, &input),
+            None => columns(stretch, seeds, weights, &input),
+        };
+        for (sum, column) in sums.iter_mut().zip(columns) {
+            *sum = sum.wrapping_add(column.wrapping_mul(factor.into()));
         }
+        factors += i64::from(factor);
     }
+    let sizes: i64 = weights.iter().map(|it| i64::from(it.unsigned_abs())).sum();
+    assert!(seeds.len() == weights.len() && sizes * factors <= MAX_WEIGHT);
     carry(&sums)
 }
 
-/// The hash of `block` under each key, by word and then by key.
-fn hash_with_each(keys: &[[u8; 32]], block: &Block) -> [[u32; LANES]; 8] {
-    let mut hashes = [[0; LANES]; 8];
-    for (lane, key) in keys.iter().enumerate() {
-        let hash = blake3::keyed_hash(key, block);
-        for (words, bytes) in hashes.iter_mut().zip(hash.as_bytes().as_chunks().0) {
-            words[lane] = u32::from_le_bytes(*bytes);
+/// The weighted sum of each word of the seeds' integers.
+fn columns(stretch: Stretch, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> [i64; 16] {
+    let mut sums = [0_i64; 16];
+    for (seed, &weight) in seeds.iter().zip(weights) {
+        for (sum, word) in sums.iter_mut().zip(integer(stretch, seed, input).as_chunks().0) {
+            *sum =
+                sum.wrapping_add(i64::from(u32::from_le_bytes(*word)).wrapping_mul(weight.into()));
         }
     }
-    hashes
+    sums
+}
+
+/// By the `blake3` crate.
+pub(crate) fn integer(stretch: Stretch, seed: &[u8; 32], input: &[u8; 32]) -> [u8; 64] {
+    let mut bytes = [0; 64];
+    match stretch {
+        Stretch::Twice => {
+            for (number, half) in (0..2).zip(bytes.as_chunks_mut().0) {
+                *half = blake3::keyed_hash(seed, &block(number, input)).into();
+            }
+        }
+        Stretch::Extended => {
+            blake3::Hasher::new_keyed(seed)
+                .update(&block(2, input))
+                .finalize_xof()
+                .fill(&mut bytes);
+        }
+    }
+    bytes
 }
 
 /// Each of the `sums` counts 2^32 times as much as the one before.
-fn carry(sums: &[[i64; 8]; 2]) -> Sum {
+fn carry(sums: &[i64; 16]) -> Sum {
     let (mut low, mut carry) = ([0; 16], 0_i64);
-    for (at, sum) in sums.as_flattened().iter().enumerate() {
+    for (at, sum) in sums.iter().enumerate() {
         let total = sum.wrapping_add(carry);
         (low[at], carry) = (total as u32, total >> 32);
     }
     Sum { low, high: (carry as u32).wrapping_add(BIAS) }
 }
 
-fn reduce(sum: &Sum) -> Scalar {
+pub(crate) fn reduce(sum: &Sum) -> Scalar {
     Scalar::from_bytes_mod_order_wide(&ED25519.shorten(sum))
 }
 
@@ -134,13 +170,13 @@ mod tests {
     /// No hash can be made to give the largest sums, so this builds them.
     #[test]
     fn the_largest_sums_are_reduced_as_dalek_would() {
-        let most = (MAX_SEEDS as i64 * i64::from(u32::MAX)) << 15;
+        let most = MAX_WEIGHT * i64::from(u32::MAX);
         let edges = [-most, -(1 << 32), -1, 0, 1, (1 << 32) - 1, most];
         for case in 0..7_usize.pow(4) {
             let half = [1, 1, 1, 7, 7, 7, 49, 343].map(|place| edges[case / place % 7]);
             let shift_in = |sum, word: &i64| sum * Scalar::from(1_u64 << 32) + signed_scalar(*word);
-            let expected = [half; 2].as_flattened().iter().rfold(Scalar::ZERO, shift_in);
-            assert_eq!(reduce(&carry(&[half; 2])), expected);
+            let sums = std::array::from_fn(|at| half[at % 8]);
+            assert_eq!(reduce(&carry(&sums)), sums.iter().rfold(Scalar::ZERO, shift_in));
         }
     }
 }

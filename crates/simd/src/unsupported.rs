@@ -3,8 +3,8 @@
 use crate::{
     LANES, Signed,
     challenge::Parts,
-    hash::{self, Hash, Message, Mode},
-    nonce::Block,
+    hash::{Hash, Message, Mode},
+    nonce::Stretch,
     p256::Arithmetic,
     table::Table,
 };
@@ -56,7 +56,13 @@ impl Simd {
         match self.0 {}
     }
 
-    pub(crate) fn hash_with_each(self, _: &[[u8; 32]], _: &Block) -> [[u32; hash::LANES]; 8] {
+    pub(crate) fn nonce_columns(
+        self,
+        _: Stretch,
+        _: &[[u8; 32]],
+        _: &[i16],
+        _: &[u8; 32],
+    ) -> [i64; 16] {
         match self.0 {}
     }
 
@@ -65,6 +71,15 @@ impl Simd {
     }
 
     pub fn decompress(self, _: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
+        match self.0 {}
+    }
+
+    pub fn decompress_related(
+        self,
+        _: &Points,
+        _: &[&[[u8; 32]]; 4],
+        _: &[[i64; 4]; 2],
+    ) -> Option<Vec<Points>> {
         match self.0 {}
     }
 
@@ -102,7 +117,7 @@ impl Points {
         match self.0 {}
     }
 
-    pub fn weighted_sum(&self, _: &[u128]) -> Self {
+    pub fn weighted_sums(&self, _: &[u128]) -> Self {
         match self.0 {}
     }
 }

@@ -5,8 +5,8 @@
 use crate::{
     LANES, Signed, avx2, avx512,
     challenge::Parts,
-    hash::{self, Hash, Message, Mode},
-    nonce::Block,
+    hash::{Hash, Message, Mode},
+    nonce::Stretch,
     p256::Arithmetic,
     table::Table,
 };
@@ -60,7 +60,7 @@ for_either_set! {
     Points
 }
 for_either_set! {
-    /// A table of 30 kB for multiplying one point.
+    /// A table of 50 kB for multiplying one point.
     FixedBase
 }
 
@@ -119,13 +119,15 @@ impl Simd {
         dispatch!(self, |simd| simd.verify_by_tables(signatures))
     }
 
-    /// The hash of `block` under each of up to sixteen secret keys, by word and then by key.
-    pub(crate) fn hash_with_each(
+    /// The weighted sum of each word of the **secret** seeds' integers.
+    pub(crate) fn nonce_columns(
         self,
-        keys: &[[u8; 32]],
-        block: &Block,
-    ) -> [[u32; hash::LANES]; 8] {
-        dispatch!(self, |simd| simd.hash_with_each(keys, block))
+        stretch: Stretch,
+        seeds: &[[u8; 32]],
+        weights: &[i16],
+        input: &[u8; 32],
+    ) -> [i64; 16] {
+        dispatch!(self, |simd| simd.nonce_columns(stretch, seeds, weights, input))
     }
 
     /// Makes the table for a public point.
@@ -141,6 +143,26 @@ impl Simd {
     pub fn decompress(self, lists: &[&[[u8; 32]]]) -> Option<Vec<Points>> {
         Some(dispatch!(self, |simd| simd
             .decompress(lists)?
+            .into_iter()
+            .map(Points::from)
+            .collect()))
+    }
+
+    /// Decodes four lists at less than half the cost, if at each position both `relations` hold: that
+    /// the points of `known`, of the first two lists, and of the third or the fourth add up to zero,
+    /// each times its coefficient. Otherwise it gives either nothing, or what [`Self::decompress`] gives.
+    ///
+    /// # Panics
+    ///
+    /// If the lengths differ, or a coefficient is zero.
+    pub fn decompress_related(
+        self,
+        known: &Points,
+        lists: &[&[[u8; 32]]; 4],
+        relations: &[[i64; 4]; 2],
+    ) -> Option<Vec<Points>> {
+        Some(dispatch!(self, |simd| simd
+            .decompress_related(known.as_ref(), lists, relations)?
             .into_iter()
             .map(Points::from)
             .collect()))
@@ -173,9 +195,10 @@ impl FixedBase {
         dispatch!(self, |base| base.times_public(scalars).into())
     }
 
-    /// Whether [`Self::times_each`] would give these results. It treats the scalars as that does.
-    pub fn confirms(&self, secrets: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
-        dispatch!(self, |base| base.confirms(secrets, points.as_ref(), encoded))
+    /// Whether `encoded` are these points, and their [checksum](crate::checksum) is the point times that
+    /// of the secrets, which has a scalar for each lane in use. It treats those as [`Self::times_each`] does.
+    pub fn confirms(&self, checksum: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
+        dispatch!(self, |base| base.confirms(checksum, points.as_ref(), encoded))
     }
 }
 
@@ -195,12 +218,12 @@ impl Points {
         dispatch!(self, |points| points.are_of_small_order())
     }
 
-    /// A list of one point: the sum of these, each times its weight.
+    /// For each lane in use, the sum of its points. Each group of [`LANES`] points has one weight.
     ///
     /// # Panics
     ///
-    /// Unless there is one weight for each point.
-    pub fn weighted_sum(&self, weights: &[u128]) -> Self {
-        dispatch!(self, |points| points.weighted_sum(weights).into())
+    /// If there are fewer weights than groups.
+    pub fn weighted_sums(&self, weights: &[u128]) -> Self {
+        dispatch!(self, |points| points.weighted_sums(weights).into())
     }
 }

@@ -173,6 +173,10 @@ impl Batch {
         on_its_curve!(self, batch => batch.receive(from, packet));
     }
 
+    pub fn lacks(&self) -> [Option<usize>; 2] {
+        on_its_curve!(self, batch => batch.lacks())
+    }
+
     pub fn packets_for(&self, to: u8) -> Vec<Packet> {
         on_its_curve!(self, batch => batch.packets_for(to))
     }

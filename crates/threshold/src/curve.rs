@@ -27,6 +27,8 @@ impl<T> Additive for T where
 pub trait Curve: Logged + 'static {
     /// Tells the keys of this curve from those of any other.
     const NAME: &str;
+    /// It changes whenever rows are derived otherwise, so that no honest row passes for a wrong one.
+    const BATCH_DOMAIN: &str;
     /// The number of points, over the order of the base point.
     const COFACTOR: i64;
     /// How many words of 32 bytes a row has for each message, in either round.

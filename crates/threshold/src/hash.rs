@@ -18,6 +18,7 @@ pub const NONCE: &str = "septet threshold 1 nonce input";
 pub const MASKS: &str = "septet threshold 1 inputs of masks";
 pub const SECOND_BASE: &str = "septet threshold 1 second base point";
 pub const BATCH: &str = "septet threshold 1 batch";
+pub const ECDSA_BATCH: &str = "septet threshold 2 batch of ECDSA";
 pub const ROW: &str = "septet threshold 1 row";
 
 /// The hash of public data, in an encoding that no two values of one type share.

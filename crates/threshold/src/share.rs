@@ -5,7 +5,10 @@
 
 use std::fmt;
 
-use septet_simd::Simd;
+use septet_simd::{
+    Simd,
+    nonce::{self, Stretch},
+};
 use zeroize::Zeroizing;
 
 use crate::curve::Curve;
@@ -153,6 +156,15 @@ impl Seeds {
     /// This site's value on the polynomial of degree f that `input` names, and no f sites know.
     pub fn value<C: Curve>(&self, input: &[u8; 32], simd: Option<Simd>) -> C::Scalar {
         C::derive(simd, &self.seeds, &self.weights, input)
+    }
+
+    /// The same for a sum of polynomials that leave no mark on a signature, each times a factor.
+    pub fn mask(
+        &self,
+        inputs: impl IntoIterator<Item = (u16, [u8; 32])>,
+        simd: Option<Simd>,
+    ) -> nonce::Sum {
+        nonce::sum(simd, Stretch::Extended, &self.seeds, &self.weights, inputs)
     }
 
     /// This site's value on the nonce polynomial of each input.

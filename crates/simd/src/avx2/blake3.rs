@@ -1,10 +1,10 @@
 //! BLAKE3 in its modes with a key: of eight messages of one chunk each, or of one block under eight keys.
 
-use super::blake3_rounds::{BLOCK_BYTES, CHUNK_END, CHUNK_START, ROOT, compress, hash_block};
+use super::blake3_rounds::{BLOCK_BYTES, CHUNK_END, CHUNK_START, ROOT, compress, stretched};
 pub(super) use super::splat;
 use super::{from_register, load, to_register, transpose};
 use crate::hash::{Hash, LANES, Message, Mode};
-use crate::nonce::Block;
+use crate::nonce::{Integers, Stretch};
 use std::arch::x86_64::*;
 pub use std::arch::x86_64::{_mm256_add_epi32 as add, _mm256_xor_si256 as xor};
 
@@ -29,19 +29,21 @@ vectorized! {
         }
     }
 
-    /// The hash of `message` under each of up to sixteen keys, by word. The keys are **secret**.
-    pub fn hash_with_each(keys: &[[u8; 32]], message: &Block) -> [[u32; LANES]; 8] {
-        let mut hashes = [[0; LANES]; 8];
-        for (half, keys) in keys.chunks(8).enumerate() {
+    /// Those of up to sixteen **secret** seeds.
+    pub fn integers(stretch: Stretch, seeds: &[[u8; 32]], input: &[u8; 32]) -> Integers {
+        let mut integers = [[0; 16]; LANES];
+        for (integers, seeds) in integers.chunks_mut(8).zip(seeds.chunks(8)) {
             let mut rows = [splat(0); 8];
-            for (row, key) in rows.iter_mut().zip(keys) {
-                *row = load(key);
+            for (at, row) in rows.iter_mut().enumerate() {
+                *row = load(seeds.get(at).unwrap_or(&[0; 32]));
             }
-            for (all, words) in hashes.iter_mut().zip(hash_block(&transpose(rows), message)) {
-                all.as_chunks_mut().0[half] = from_register(words);
+            for (half, by_word) in stretched(stretch, &transpose(rows), input).as_chunks().0.iter().enumerate() {
+                for (integer, words) in integers.iter_mut().zip(transpose(*by_word)) {
+                    integer.as_chunks_mut().0[half] = from_register(words);
+                }
             }
         }
-        hashes
+        integers
     }
 
     fn hash_chunks(mode: Mode, key: &[u8; 32], group: &[Message]) -> [Words; 8] {
@@ -55,7 +57,7 @@ vectorized! {
             let goes_on = _mm256_cmpgt_epi32(left, block_bytes);
             let flags = splat(mode as u32 | if start == 0 { CHUNK_START } else { 0 });
             let flags = xor(flags, _mm256_andnot_si256(goes_on, splat(CHUNK_END | ROOT)));
-            let next = compress(&chaining, blocks_of(group, start), _mm256_min_epi32(left, block_bytes), flags);
+            let next = compress(&chaining, &blocks_of(group, start), _mm256_min_epi32(left, block_bytes), flags);
             for (old, new) in chaining.iter_mut().zip(next) {
                 *old = _mm256_blendv_epi8(*old, new, unfinished);
             }

@@ -14,10 +14,15 @@ impl Digits {
             Self(transpose(std::array::from_fn(|lane| load(&scalars[lane % width]))))
         }
 
-        /// In each lane's low four bits, those of its scalar from 16 `row` plus its shift on.
-        pub fn at(&self, row: usize, shifts: [u32; LANES]) -> __m256i {
-            let shifts = _mm256_add_epi32(to_register(shifts), splat(row as u32 % 2 * 16));
-            _mm256_srlv_epi32(self.0[row / 2], shifts)
+        /// In each lane's low five bits, every fourth of its scalar from `start` plus its shift on.
+        pub fn at(&self, start: usize, shifts: [u32; LANES]) -> __m256i {
+            let shifts = _mm256_add_epi32(to_register(shifts), splat(start as u32 % 32));
+            let next = self.0.get(start / 32 + 1).copied().unwrap_or(splat(0));
+            let above = _mm256_sllv_epi32(next, _mm256_sub_epi32(splat(32), shifts));
+            let bits = _mm256_or_si256(_mm256_srlv_epi32(self.0[start / 32], shifts), above);
+            let teeth = _mm256_and_si256(bits, splat(0x1_1111));
+            let pairs = _mm256_and_si256(_mm256_or_si256(teeth, _mm256_srli_epi32::<3>(teeth)), splat(0x1_0303));
+            _mm256_or_si256(pairs, _mm256_or_si256(_mm256_srli_epi32::<6>(pairs), _mm256_srli_epi32::<12>(pairs)))
         }
     }
 }

@@ -15,9 +15,6 @@ use std::{
 #[derive(Clone, Copy)]
 pub struct Field([__m256i; 10]);
 
-/// Four integers, with 64 bits for each limb. Of a factor, only the low 32 bits count.
-type Wide = [__m256i; 10];
-
 /// A loop over the limbs that is sure to be unrolled.
 macro_rules! each_limb {
     ($i:ident => $body:expr) => { each_limb!($i in 0 1 2 3 4 5 6 7 8 9 => $body) };
@@ -52,18 +49,38 @@ vectorized! {
 
     /// Limbs i and j add to limb i + j mod 10. Two odd limbs count twice, and 2^255 is 19. Either
     /// factor stays below 2^31. A `SQUARE` takes each pair of different limbs once, and doubles it.
-    fn product<const SQUARE: bool>(a: &Wide, b: &Wide) -> Wide {
-        let (mut sums, mut wrapped) = ([splat(0); 10], *b);
-        each_limb!(j => wrapped[j] = times(b[j], 19));
-        each_limb!(i => {
-            let [b, wrapped] = if SQUARE { [b, &wrapped] } else { black_box([b, &wrapped]) };
-            each_limb!(j => if !SQUARE || i <= j {
-                let count = (1 + usize::from(SQUARE && i < j)) << (i & j & 1);
-                let term = _mm256_mul_epu32(times(a[i], count), if i + j < 10 { b[j] } else { wrapped[j] });
-                sums[(i + j) % 10] = in_register(_mm256_add_epi64(sums[(i + j) % 10], term));
+    ///
+    /// The even lanes come first, which are in place as factors, and then the odd ones.
+    fn product<const SQUARE: bool>(a: &Field, b: &Field) -> Field {
+        let mut limbs = [splat(0); 10];
+        for shift in black_box([0, 32]) {
+            let shift = _mm256_set1_epi64x(shift);
+            let (mut sums, mut factors) = ([splat(0); 10], [[splat(0); 2]; 10]);
+            each_limb!(j => {
+                let factor = _mm256_srlv_epi64(b.0[j], shift);
+                factors[j] = [factor, _mm256_mul_epu32(factor, in_register(splat(19)))];
             });
-        });
-        carry_wide(sums)
+            each_limb!(i => {
+                let (factors, own) = (black_box(&factors), _mm256_srlv_epi64(a.0[i], shift));
+                each_limb!(j => if !SQUARE || i <= j {
+                    let count = (1 + usize::from(SQUARE && i < j)) << (i & j & 1);
+                    let term = _mm256_mul_epu32(times(own, count), factors[j][(i + j) / 10]);
+                    sums[(i + j) % 10] = in_register(_mm256_add_epi64(sums[(i + j) % 10], term));
+                });
+            });
+            // The sums are below 2^60. Two chains carry at once, and their last carries are below 2^14.
+            each_limb!(i in 0 4 1 5 2 6 3 7 4 8 9 0 => {
+                let mut over = _mm256_srlv_epi64(sums[i], _mm256_set1_epi64x(bits(i) as i64));
+                if i == 9 {
+                    let times_18 = _mm256_add_epi64(_mm256_slli_epi64::<4>(over), _mm256_slli_epi64::<1>(over));
+                    over = _mm256_add_epi64(over, in_register(times_18));
+                }
+                sums[i] = _mm256_and_si256(sums[i], _mm256_set1_epi64x(mask(i).into()));
+                sums[(i + 1) % 10] = _mm256_add_epi64(sums[(i + 1) % 10], over);
+            });
+            each_limb!(i => limbs[i] = _mm256_or_si256(limbs[i], _mm256_sllv_epi64(sums[i], shift)));
+        }
+        Field(limbs)
     }
 
     /// Keeps the sums in registers and the factors in memory. The compiler would do the opposite.
@@ -73,19 +90,9 @@ vectorized! {
         x
     }
 
-    /// Takes limbs below 2^60, and carries along two chains at once. The last carries, into limbs 1
-    /// and 5, are below 2^14.
-    fn carry_wide(mut limbs: Wide) -> Wide {
-        each_limb!(i in 0 4 1 5 2 6 3 7 4 8 9 0 => {
-            let mut over = _mm256_srlv_epi64(limbs[i], _mm256_set1_epi64x(bits(i) as i64));
-            if i == 9 {
-                let times_18 = _mm256_add_epi64(_mm256_slli_epi64::<4>(over), _mm256_slli_epi64::<1>(over));
-                over = _mm256_add_epi64(over, times_18);
-            }
-            limbs[i] = _mm256_and_si256(limbs[i], _mm256_set1_epi64x(mask(i).into()));
-            limbs[(i + 1) % 10] = _mm256_add_epi64(limbs[(i + 1) % 10], over);
-        });
-        limbs
+    /// Takes the lanes whose top bit is set from `set`.
+    fn by_top_bit(lanes: __m256i, clear: __m256i, set: __m256i) -> __m256i {
+        _mm256_castps_si256(_mm256_blendv_ps(_mm256_castsi256_ps(clear), _mm256_castsi256_ps(set), _mm256_castsi256_ps(lanes)))
     }
 
     /// A bit for each lane whose top bit is set.
@@ -158,29 +165,27 @@ impl Field {
         }
 
         /// Takes the given `lanes` from `other`.
-        pub fn blend(self, lanes: u8, other: Self) -> Self {
-            let to_top = to_register([31, 30, 29, 28, 27, 26, 25, 24]);
-            self.blend_by_top_bit(_mm256_sllv_epi32(splat(lanes.into()), to_top), other)
-        }
-
-        fn blend_by_top_bit(mut self, lanes: __m256i, other: Self) -> Self {
-            each_limb!(i => self.0[i] = _mm256_blendv_epi8(self.0[i], other.0[i], _mm256_srai_epi32::<31>(lanes)));
+        pub fn blend(mut self, lanes: u8, other: Self) -> Self {
+            let lanes = _mm256_sllv_epi32(splat(lanes.into()), to_register([31, 30, 29, 28, 27, 26, 25, 24]));
+            each_limb!(i => self.0[i] = by_top_bit(lanes, self.0[i], other.0[i]));
             self
         }
 
-        fn permute(mut self, order: __m256i) -> Self {
-            each_limb!(i => self.0[i] = _mm256_permutevar8x32_epi32(self.0[i], order));
-            self
-        }
-
-        /// Each lane takes one of the sixteen integers, by the low four bits of its index.
-        pub fn pick(low: &Self, high: &Self, indices: __m256i) -> Self {
-            low.permute(indices).blend_by_top_bit(_mm256_slli_epi32::<28>(indices), high.permute(indices))
+        /// Each lane takes one of the 32 integers, by the low five bits of its index.
+        pub fn pick(sets: &[Self; 4], indices: __m256i) -> Self {
+            let (mut limbs, odd_set, high_half) = ([splat(0); 10], _mm256_slli_epi32::<28>(indices), _mm256_slli_epi32::<27>(indices));
+            each_limb!(i => {
+                let of_8 = |set: usize| _mm256_permutevar8x32_epi32(sets[set].0[i], indices);
+                limbs[i] = by_top_bit(high_half, by_top_bit(odd_set, of_8(0), of_8(1)), by_top_bit(odd_set, of_8(2), of_8(3)));
+            });
+            Self(limbs)
         }
 
         /// Exchanges the lanes whose numbers differ in just these bits.
-        pub fn swap_lanes(self, bits: u64) -> Self {
-            self.permute(to_register(from_fn(|lane| lane as u32 ^ bits as u32)))
+        pub fn swap_lanes(mut self, bits: u64) -> Self {
+            let order = to_register(from_fn(|lane| lane as u32 ^ bits as u32));
+            each_limb!(i => self.0[i] = _mm256_permutevar8x32_epi32(self.0[i], order));
+            self
         }
 
         pub fn add(mut self, other: Self) -> Self {
@@ -202,24 +207,11 @@ impl Field {
         }
 
         pub fn mul(self, other: Self) -> Self {
-            self.both_halves::<false>(&other)
+            product::<false>(&self, &other)
         }
 
         pub fn square(self) -> Self {
-            self.both_halves::<true>(&self)
-        }
-
-        fn both_halves<const SQUARE: bool>(&self, other: &Self) -> Self {
-            let mut even = product::<SQUARE>(&self.0, &other.0);
-            let odd = product::<SQUARE>(&self.odd_half(), &other.odd_half());
-            each_limb!(i => even[i] = _mm256_or_si256(even[i], _mm256_slli_epi64::<32>(odd[i])));
-            Self(even)
-        }
-
-        /// Lanes 1, 3, 5 and 7 as factors. The even lanes are in place for that already.
-        fn odd_half(mut self) -> Wide {
-            each_limb!(i => self.0[i] = _mm256_srli_epi64::<32>(self.0[i]));
-            self.0
+            product::<true>(&self, &self)
         }
     }
 }

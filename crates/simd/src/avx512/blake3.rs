@@ -4,11 +4,11 @@
 //! short ones, and hashing those one by one takes several times as long. The names below are those of
 //! section 2 of the BLAKE3 specification.
 
-use super::blake3_rounds::{BLOCK_BYTES, CHUNK_END, CHUNK_START, ROOT, compress, hash_block};
+use super::blake3_rounds::{BLOCK_BYTES, CHUNK_END, CHUNK_START, ROOT, compress, stretched};
 use super::parts::Parts;
 use super::{load_half, to_hashes, to_register, to_words};
 use crate::hash::{Hash, LANES, Message, Mode};
-use crate::nonce::Block;
+use crate::nonce::{Integers, Stretch};
 use std::arch::x86_64::*;
 pub use std::arch::x86_64::{
     _mm512_add_epi32 as add, _mm512_ror_epi32 as rotate_right, _mm512_xor_si512 as xor,
@@ -26,14 +26,14 @@ vectorized! {
         }
     }
 
-    /// The hash of `message` under each of up to sixteen keys, by word. The keys are **secret**.
-    pub fn hash_with_each(keys: &[[u8; 32]], message: &Block) -> [[u32; LANES]; 8] {
+    /// Those of up to sixteen **secret** seeds.
+    pub fn integers(stretch: Stretch, seeds: &[[u8; 32]], input: &[u8; 32]) -> Integers {
         let mut rows = [splat(0); LANES];
-        for (row, key) in rows.iter_mut().zip(keys) {
-            *row = _mm512_zextsi256_si512(load_half(key));
+        for (at, row) in rows.iter_mut().enumerate() {
+            *row = _mm512_zextsi256_si512(load_half(seeds.get(at).unwrap_or(&[0; 32])));
         }
-        let [chaining @ .., _, _, _, _, _, _, _, _] = transpose(rows);
-        to_words(hash_block(&chaining, message))
+        let [by_word @ .., _, _, _, _, _, _, _, _] = transpose(rows);
+        to_words(transpose(stretched(stretch, &by_word, input)))
     }
 
     fn hash_chunks(mode: Mode, key: &[u8; 32], group: &[Message]) -> [Words; 8] {
@@ -47,7 +47,7 @@ vectorized! {
             let is_last = _mm512_cmple_epi32_mask(left, block_bytes);
             let flags = splat(mode as u32 | if index == 0 { CHUNK_START } else { 0 });
             let flags = _mm512_mask_or_epi32(flags, is_last, flags, splat(CHUNK_END | ROOT));
-            let next = compress(&chaining, block, _mm512_min_epi32(left, block_bytes), flags);
+            let next = compress(&chaining, &block, _mm512_min_epi32(left, block_bytes), flags);
             for (old, new) in chaining.iter_mut().zip(next) {
                 *old = _mm512_mask_mov_epi32(*old, unfinished, new);
             }

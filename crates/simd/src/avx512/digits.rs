@@ -23,10 +23,15 @@ impl Digits {
             Self(words)
         }
 
-        /// In each lane's low four bits, those of its scalar from 16 `row` plus its shift on.
-        pub fn at(&self, row: usize, shifts: [u32; LANES]) -> __m512i {
-            let start = _mm512_set1_epi64((row % 4 * 16) as i64);
-            _mm512_srlv_epi64(self.0[row / 4], _mm512_add_epi64(_mm512_cvtepu32_epi64(to_half(shifts)), start))
+        /// In each lane's low five bits, every fourth of its scalar from `start` plus its shift on.
+        pub fn at(&self, start: usize, shifts: [u32; LANES]) -> __m512i {
+            let shifts = _mm512_add_epi64(_mm512_cvtepu32_epi64(to_half(shifts)), _mm512_set1_epi64(start as i64 % 64));
+            let next = self.0.get(start / 64 + 1).copied().unwrap_or(_mm512_setzero_si512());
+            let above = _mm512_sllv_epi64(next, _mm512_sub_epi64(_mm512_set1_epi64(64), shifts));
+            let bits = _mm512_or_si512(_mm512_srlv_epi64(self.0[start / 64], shifts), above);
+            let teeth = _mm512_and_si512(bits, _mm512_set1_epi64(0x1_1111));
+            let pairs = _mm512_and_si512(_mm512_or_si512(teeth, _mm512_srli_epi64::<3>(teeth)), _mm512_set1_epi64(0x1_0303));
+            _mm512_or_si512(pairs, _mm512_or_si512(_mm512_srli_epi64::<6>(pairs), _mm512_srli_epi64::<12>(pairs)))
         }
     }
 }

@@ -114,11 +114,12 @@ impl Field {
             self
         }
 
-        /// Each lane takes one of the sixteen integers, by the low four bits of its index.
-        pub fn pick(low: &Self, high: &Self, indices: __m512i) -> Self {
-            let mut picked = *low;
+        /// Each lane takes one of the 32 integers, by the low five bits of its index.
+        pub fn pick(sets: &[Self; 4], indices: __m512i) -> Self {
+            let (mut picked, is_high) = (sets[0], _mm512_test_epi64_mask(indices, _mm512_set1_epi64(16)));
             for i in 0..5 {
-                picked.0[i] = _mm512_permutex2var_epi64(low.0[i], indices, high.0[i]);
+                let of_16 = |set: usize| _mm512_permutex2var_epi64(sets[set].0[i], indices, sets[set + 1].0[i]);
+                picked.0[i] = _mm512_mask_blend_epi64(is_high, of_16(0), of_16(2));
             }
             picked
         }

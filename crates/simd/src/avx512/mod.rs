@@ -87,7 +87,7 @@ fn to_half(lanes: [u32; LANES]) -> __m256i {
 }
 
 #[inline]
-fn to_words(registers: [__m512i; 8]) -> [[u32; hash::LANES]; 8] {
-    // SAFETY: as above, with 512 bytes.
+fn to_words(registers: [__m512i; 16]) -> [[u32; 16]; hash::LANES] {
+    // SAFETY: as above, with 1,024 bytes.
     unsafe { std::mem::transmute(registers) }
 }

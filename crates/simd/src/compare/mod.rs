@@ -4,9 +4,9 @@ mod choices;
 mod p256;
 
 use crate::{
-    LANES, Points, Signed, Simd,
+    LANES, Points, Signed, Simd, checksum,
     hash::{self, Mode},
-    nonce,
+    nonce::{self, Stretch},
 };
 use choices::Choices;
 use curve25519_dalek::{
@@ -26,6 +26,7 @@ pub fn with_dalek(simd: Simd, input: &[u8]) -> Result<(), &'static str> {
     compare_nonces(Some(simd), &mut choices.clone())?;
     compare_verdicts(simd, &mut choices)?;
     compare_lists(simd, &mut choices)?;
+    compare_related(simd, &mut choices.clone())?;
     compare_hashes(simd, &mut choices)?;
     compare_challenges(simd, &mut choices)
 }
@@ -151,18 +152,20 @@ fn compare_nonces(simd: Option<Simd>, choices: &mut Choices) -> Result<(), &'sta
     let (input, count) = (choices.bytes(), choices.below(90));
     let term = |_| (choices.bytes::<32>(), i16::from_le_bytes(choices.bytes()));
     let (seeds, weights): (Vec<_>, Vec<_>) = (0..count).map(term).unzip();
-    let reduced = |(seed, weight): (_, &i16)| {
-        let halves = [0, 1].map(|half| hash::keyed(seed, [&[half], &input]));
-        let wide = std::array::from_fn(|at| halves[at / 32][at % 32]);
-        Scalar::from_bytes_mod_order_wide(&wide) * signed_scalar((*weight).into())
-    };
-    let sum: Scalar = seeds.iter().zip(&weights).map(reduced).sum();
-    let derive = |simd| nonce::derive(simd, &seeds, &weights, &input);
-    ensure([None, simd].map(derive) == [sum; 2], "a nonce")
+    let inputs = [(2, input), (5, input)];
+    [Stretch::Twice, Stretch::Extended].into_iter().try_for_each(|stretch| {
+        let reduced = |(seed, weight): (_, &i16)| {
+            let integer = Scalar::from_bytes_mod_order_wide(&nonce::integer(stretch, seed, &input));
+            integer * signed_scalar((*weight).into())
+        };
+        let sum: Scalar = seeds.iter().zip(&weights).map(reduced).sum();
+        let derive = |simd| nonce::reduce(&nonce::sum(simd, stretch, &seeds, &weights, inputs));
+        ensure([None, simd].map(derive) == [sum * Scalar::from(7_u8); 2], "a nonce")
+    })
 }
 
 fn compare_products(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
-    let mut scalars = Vec::from_iter((0..=choices.below(LANES + 2)).map(|_| choices.scalar()));
+    let mut scalars = Vec::from_iter((0..=choices.below(2 * LANES + 2)).map(|_| choices.scalar()));
     let stray = decode(&choices.encoding()).unwrap_or(ED25519_BASEPOINT_POINT);
     let (base, products) =
         (simd.fixed_base(&stray), Vec::from_iter(scalars.iter().map(|it| it * stray)));
@@ -175,14 +178,47 @@ fn compare_products(simd: Simd, choices: &mut Choices) -> Result<(), &'static st
 
     let (at, byte, bit) =
         (choices.below(scalars.len()), choices.below(40).min(31), choices.below(8));
-    let accepts = base.confirms(&scalars, &points, &encoded);
+    let confirms = |scalars: &[Scalar], encoded: &[_]| {
+        base.confirms(&checksum::of(scalars, LANES)[..scalars.len().min(LANES)], &points, encoded)
+    };
+    // A checksum is reduced by the base point's order, which leaves torsion behind.
+    let accepts = confirms(&scalars, &encoded) || scalars.len() > LANES && !stray.is_torsion_free();
     encoded[at][byte] ^= 1 << bit;
-    let notices_bit = !base.confirms(&scalars, &points, &encoded);
+    let notices_bit = !confirms(&scalars, &encoded);
     encoded[at][byte] ^= 1 << bit;
-    scalars[at] = -scalars[at];
-    let notices_scalar =
-        base.confirms(&scalars, &points, &encoded) == (scalars[at] * stray == products[at]);
+    scalars[at] += Scalar::ONE;
+    let notices_scalar = !confirms(&scalars, &encoded) || stray.is_small_order();
     ensure(accepts && notices_bit && notices_scalar, "the check of a product")
+}
+
+/// Points in their relations are decoded, and others are decoded rightly or not at all.
+fn compare_related(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
+    let relations = [(); 2].map(|()| choices.bytes().map(|byte| i64::from(byte % 40) + 1));
+    // A fuzzer would find the rare points that the guesses miss.
+    let mut hashed = Choices { literal: &[], ..choices.clone() };
+    let mut position = |_| {
+        let free = [(); 3].map(|()| Scalar::from_bytes_mod_order(hashed.bytes()));
+        let [third, fourth] = relations.map(|[a, b, c, last]| {
+            let sum: Scalar =
+                free.iter().zip([a, b, c]).map(|(it, by)| it * signed_scalar(by)).sum();
+            -sum * signed_scalar(last).invert()
+        });
+        encode(&[free[0], free[1], free[2], third, fourth].map(|it| EdwardsPoint::mul_base(&it)))
+    };
+    let positions = [0, 1].map(&mut position);
+    let len = 1 + choices.below(2 * LANES);
+    let list = |list: usize| Vec::from_iter((0..len).map(|at| positions[at % 3 % 2][list]));
+    let (known, mut lists) =
+        (decode_list(simd, &list(0)).ok_or("a square root")?, [1, 2, 3, 4].map(list));
+    let agrees = |lists: &[Vec<_>; 4]| {
+        let lists = lists.each_ref().map(|it| &it[..]);
+        let guessed = simd.decompress_related(&known, &lists, &relations)?;
+        let is_same = |rooted: Vec<Points>| rooted.iter().zip(&guessed).all(|(a, b)| a.equals(b));
+        Some(simd.decompress(&lists).is_some_and(is_same))
+    };
+    let finds = agrees(&lists) == Some(true);
+    lists[choices.below(4)][choices.below(len)] = choices.encoding();
+    ensure(finds && agrees(&lists) != Some(false), "related points")
 }
 
 fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> {
@@ -220,10 +256,21 @@ fn compare_lists(simd: Simd, choices: &mut Choices) -> Result<(), &'static str> 
     let are_small = combined.are_of_small_order() == sums.iter().all(EdwardsPoint::is_small_order);
     ensure(are_small && torsion.are_of_small_order(), "an order")?;
 
-    let weights = Vec::from_iter((0..len).map(|_| u128::from_le_bytes(choices.bytes())));
-    let sum =
-        EdwardsPoint::vartime_multiscalar_mul(weights.iter().map(|it| Scalar::from(*it)), &sums);
-    ensure(combined.weighted_sum(&weights).compress() == encode(&[sum]), "a weighted sum")
+    compare_weighted_sums(&combined, &sums, &[(); 2].map(|()| u128::from_le_bytes(choices.bytes())))
+}
+
+fn compare_weighted_sums(
+    list: &Points,
+    points: &[EdwardsPoint],
+    weights: &[u128],
+) -> Result<(), &'static str> {
+    let sum = |lane: usize| {
+        let points = points[lane..].iter().step_by(LANES);
+        let weights = weights[..points.len()].iter().map(|it| Scalar::from(*it));
+        EdwardsPoint::vartime_multiscalar_mul(weights, points)
+    };
+    let sums = Vec::from_iter((0..points.len().min(LANES)).map(sum));
+    ensure(list.weighted_sums(weights).compress() == encode(&sums), "a weighted sum")
 }
 
 #[cfg(test)]
@@ -280,10 +327,9 @@ mod tests {
     }
 
     fn compare_long_sum(simd: Simd) {
-        let scalars = Vec::from_iter((1..=300_u128).map(|it| u128::MAX / it));
-        let points = scalars.iter().map(|it| EdwardsPoint::mul_base(&Scalar::from(*it)));
-        let list = decode_list(simd, &Vec::from_iter(points.map(|it| it.compress().0))).unwrap();
-        let sum: Scalar = scalars.iter().map(|it| Scalar::from(*it) * Scalar::from(*it)).sum();
-        assert_eq!(list.weighted_sum(&scalars).compress(), encode(&[EdwardsPoint::mul_base(&sum)]));
+        let weights = Vec::from_iter((1..=603_u128).map(|it| u128::MAX / it));
+        let points = Vec::from_iter(weights.iter().map(|it| EdwardsPoint::mul_base(&(*it).into())));
+        let list = decode_list(simd, &encode(&points)).unwrap();
+        assert_eq!(compare_weighted_sums(&list, &points, &weights), Ok(()));
     }
 }

@@ -1,10 +1,10 @@
 //! Compares the sums on P-256 with those of the `p256` crate.
 
 use super::choices::Choices;
-use crate::p256::{Arithmetic, Combination, Encoded, ZERO};
-use p256::elliptic_curve::ops::LinearCombination;
+use crate::p256::{Arithmetic, Combination, Encoded, encode_each};
+use p256::elliptic_curve::ops::{LinearCombination, Reduce};
 use p256::elliptic_curve::point::{AffineCoordinates, DecompressPoint};
-use p256::{AffinePoint, ProjectivePoint, Scalar};
+use p256::{AffinePoint, FieldBytes, ProjectivePoint, Scalar};
 
 /// Whether all results are the same.
 pub(super) fn agrees(lanes: &dyn Arithmetic, choices: &mut Choices) -> bool {
@@ -21,9 +21,17 @@ pub(super) fn agrees(lanes: &dyn Arithmetic, choices: &mut Choices) -> bool {
             .map(|(point, by)| (if by < 0 { -*point } else { *point }, by.unsigned_abs().into())))
     });
     let combination = [Combination { coefficients: vec![a, b], factor }];
-    let weights = Vec::from_iter((0..len).map(|_| u128::from_le_bytes(choices.bytes())));
-    let digits = Vec::from_iter(weights.iter().map(|weight| *weight as u8 & 15));
-    let by_digits = sum(right.iter().copied().zip(digits.iter().map(|it| u128::from(*it))));
+    let (width, groups) = (lanes.width(), len.div_ceil(lanes.width()));
+    let by_lane = |points: &[ProjectivePoint], weights: &[u128]| {
+        let terms = |lane| points.iter().copied().skip(lane).step_by(width).zip(weights.to_vec());
+        Some(Vec::from_iter((0..len.min(width)).map(|lane| sum(terms(lane)))))
+    };
+    let weights = Vec::from_iter((0..groups).map(|_| u128::from_le_bytes(choices.bytes())));
+
+    let scalars = [(); 2].map(|()| scalar(choices));
+    let products = scalars.map(|it| encode(ProjectivePoint::GENERATOR * it));
+    let picks = Vec::from_iter((0..len).map(|_| choices.below(2)));
+    let secrets = Vec::from_iter(picks.iter().map(|it| scalars[*it].to_bytes().into()));
 
     let mut damaged = pool[choices.below(4)].1;
     damaged[choices.below(64)] ^= 1 << choices.below(8);
@@ -31,9 +39,20 @@ pub(super) fn agrees(lanes: &dyn Arithmetic, choices: &mut Choices) -> bool {
     let is_point = bool::from(AffinePoint::from_coordinates(&half(0), &half(1)).is_some());
 
     lanes.combine(&[&left_bytes, &right_bytes], &combination) == Some(vec![combined.collect()])
-        && lanes.weighted_sum(&left_bytes, &weights) == Some(sum(left.into_iter().zip(weights)))
-        && lanes.table(&right_bytes).map(|table| table(&digits)) == Some(by_digits)
-        && lanes.weighted_sum(&[damaged], &[1]) == is_point.then_some(damaged)
+        && lanes.weighted_sums(&left_bytes, &weights) == by_lane(&left, &weights)
+        && lanes.checksum(&right_bytes) == by_lane(&right, &[9, 3, 1][3 - groups..])
+        && lanes.times_base(&secrets).into_iter().eq(picks.iter().map(|it| products[*it]))
+        && lanes.weighted_sums(&[damaged], &[1]) == is_point.then(|| vec![damaged])
+}
+
+/// Some are near zero or the order, or have long runs of one digit.
+fn scalar(choices: &mut Choices) -> Scalar {
+    let mut bytes: [u8; 32] = choices.bytes();
+    if let Some(fill) = [0, 0xff].get(choices.below(4)) {
+        bytes[choices.below(2)..=choices.below(48).min(31)].fill(*fill);
+    }
+    let scalar = Scalar::reduce(&FieldBytes::from(bytes));
+    if choices.below(2) == 0 { scalar } else { -scalar }
 }
 
 /// Some have an x near zero, or of long runs of ones.
@@ -56,10 +75,7 @@ fn sum(terms: impl IntoIterator<Item = (ProjectivePoint, u128)>) -> Encoded {
 }
 
 fn encode(point: ProjectivePoint) -> Encoded {
-    match point.to_affine() {
-        zero if zero == AffinePoint::IDENTITY => ZERO,
-        point => [point.x(), point.y()].concat().try_into().expect("two halves"),
-    }
+    encode_each(&[point])[0]
 }
 
 #[cfg(test)]
@@ -73,8 +89,42 @@ mod tests {
         let p = [0xffff_ffff_0000_0001 << 64, (1 << 96) - 1].map(u128::to_be_bytes);
         unreduced[..32].copy_from_slice(p.as_flattened());
         for simd in crate::Simd::detect() {
-            let read = |point| simd.p256().weighted_sum(&[point], &[1]);
-            assert_eq!([sound, unreduced].map(read), [Some(sound), None]);
+            let read = |point| simd.p256().weighted_sums(&[point], &[1]);
+            assert_eq!([sound, unreduced].map(read), [Some(vec![sound]), None]);
+        }
+    }
+
+    /// A table takes too long to make for [`agrees`], which checks the base point's.
+    #[test]
+    fn a_keys_table_gives_the_sums_of_the_crate() {
+        let choices = &mut Choices { literal: &[], state: rand::random() };
+        let base = ProjectivePoint::GENERATOR;
+        for simd in crate::Simd::detect() {
+            assert!(simd.p256().table(&ProjectivePoint::IDENTITY).is_none());
+            for key in [base, -base, point(choices)] {
+                let table = simd.p256().table(&key).unwrap();
+                for _ in 0..100 {
+                    let [a, b] = [(); 2].map(|()| scalar(choices));
+                    let pairs = [[a, b], [a, a], [Scalar::ZERO, b]];
+                    let sums = table(&pairs.map(|pair| pair.map(|it| it.to_bytes().into())));
+                    assert_eq!(sums, pairs.map(|[a, b]| encode(base * a + key * b)));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_weighted_sum_of_many_points_is_that_of_the_crate() {
+        let points =
+            Vec::from_iter((1..=603_u64).map(|it| ProjectivePoint::GENERATOR * Scalar::from(it)));
+        for simd in crate::Simd::detect() {
+            let width = simd.p256().width();
+            let weights =
+                Vec::from_iter((1..=603_usize.div_ceil(width) as u128).map(|it| u128::MAX / it));
+            let lane =
+                |lane| sum(points.iter().copied().skip(lane).step_by(width).zip(weights.clone()));
+            let sums = simd.p256().weighted_sums(&encode_each(&points), &weights);
+            assert_eq!(sums, Some((0..width).map(lane).collect()));
         }
     }
 }

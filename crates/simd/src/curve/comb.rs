@@ -8,30 +8,40 @@
 use super::{digits::Digits, field::Field, point::Point};
 use crate::LANES;
 
-/// One for each 16 bits of a scalar. That makes 30 kB, which fit into the first-level cache.
-const ROWS: usize = 16;
+/// A digit is made of five bits that lie four apart.
+const TEETH: usize = 5;
+const PASSES: usize = 4;
+/// One for each 20 bits of a scalar. That makes 50 kB.
+const ROWS: usize = 13;
+/// A row's entries fill so many sets of lanes.
+const SETS: usize = (1 << TEETH) / LANES;
 
 /// Eight little-endian integers.
 pub type Scalars = [[u8; 32]; LANES];
 
-/// Row i has 0 to 15 times 2^(16 i) times the point, in two sets of lanes: Y + X, Y - X and 2dT.
-pub struct Comb(Vec<[[Field; 3]; 2]>);
+/// Y + X, Y - X and 2dT of each row's entries. Bit j of a digit in row i counts 2^(20 i + 4 j) times the point.
+pub struct Comb(Vec<[[Field; SETS]; 3]>);
 
 impl Comb {
     vectorized! {
         /// Takes the same point in every lane.
         pub fn new(point: &Point) -> Self {
-            let (mut low, mut high) = (Point::neutral(), *point);
-            low.add_multiple(&point.multiples(), [0, 1, 2, 3, 4, 5, 6, 7]);
-            high.double(3);
-            high.add(&low);
-            let mut halves = vec![low, high];
-            for _ in 1..ROWS {
-                halves.extend([*low.double(16), *high.double(16)]);
+            let (mut sets, multiples) = (vec![Point::neutral(); SETS], point.multiples());
+            for (set, entries) in sets.iter_mut().enumerate() {
+                for tooth in (0..TEETH).rev() {
+                    entries.double(PASSES as u32);
+                    entries.add_multiple(&multiples, std::array::from_fn(|lane| ((set * LANES + lane) >> tooth & 1) as i8));
+                }
             }
-            Point::normalize(&mut halves);
-            let row = |pair: &[Point]| [pair[0].affine_addend(), pair[1].affine_addend()];
-            Self(halves.chunks(2).map(row).collect())
+            for above in 0..(ROWS - 1) * SETS {
+                sets.push(*{ sets[above] }.double((TEETH * PASSES) as u32));
+            }
+            Point::normalize(&mut sets);
+            let row = |sets: &[Point; SETS]| {
+                let addends = sets.each_ref().map(|set| set.affine_addend());
+                [0, 1, 2].map(|part| addends.each_ref().map(|it| it[part]))
+            };
+            Self(sets.as_chunks().0.iter().map(row).collect())
         }
 
         /// Each lane's scalar times the point. The scalars after the first `count` must be zero.
@@ -43,29 +53,25 @@ impl Comb {
             let (digits, passes) = (Digits::new(scalars, width), width / 2);
             let mut product = Point::neutral();
             for pass in (0..passes).rev() {
-                let shift = |lane: usize| 4 * (lane / width * passes + pass) as u32;
+                let shift = |lane: usize| (lane / width * passes + pass) as u32;
                 self.add_digits(&mut product, &digits, std::array::from_fn(shift));
                 if pass > 0 {
-                    product.double(4);
+                    product.double(1);
                 }
             }
             while width < LANES {
-                product.add(product.swap_lanes(width as u64).double(2 * width as u32));
+                product.add(product.swap_lanes(width as u64).double(width as u32 / 2));
                 width *= 2;
             }
             // The other lanes hold parts of the products, which would give the scalars away.
             product.first_lanes(count)
         }
 
-        /// Adds an entry of each row: the one that four of the row's 16 bits name, from `shifts` on.
+        /// Adds an entry of each row: the one that five of the row's 20 bits name, from `shifts` on.
         fn add_digits(&self, sum: &mut Point, digits: &Digits, shifts: [u32; LANES]) {
-            for (row, [low, high]) in self.0.iter().enumerate() {
-                let indices = digits.at(row, shifts);
-                sum.add_affine(&[
-                    Field::pick(&low[0], &high[0], indices),
-                    Field::pick(&low[1], &high[1], indices),
-                    Field::pick(&low[2], &high[2], indices),
-                ]);
+            for (row, parts) in self.0.iter().enumerate() {
+                let indices = digits.at(row * TEETH * PASSES, shifts);
+                sum.add_affine(&[Field::pick(&parts[0], indices), Field::pick(&parts[1], indices), Field::pick(&parts[2], indices)]);
             }
         }
     }

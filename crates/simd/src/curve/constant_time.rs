@@ -1,8 +1,9 @@
 //! Tests that the code for secrets takes constant time, as this build compiled it.
 
-use super::{FixedBase, Simd, comb::Scalars, padded, point::Point};
+use super::{FixedBase, Simd, blake3, comb::Scalars, padded, point::Point};
 use crate::{
-    LANES, nonce,
+    LANES, checksum,
+    nonce::{self, Stretch},
     single_step::{Same, compare_runs},
 };
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_POINT};
@@ -37,10 +38,13 @@ fn no_secret_leaves_the_vector_registers_while_points_are_made() {
 
 #[test]
 fn no_seed_leaves_the_vector_registers_while_it_is_hashed() {
-    let Some(simd) = Simd::detect() else { return };
-    let hash = |keys: &[[u8; 32]; 15]| simd.hash_with_each(keys, &[1; 33]);
-    let secrets = [[[0; 32]; 15], [[0xff; 32]; 15], rand::random()];
-    assert_eq!(compare_runs(&secrets, hash), Same::InstructionsAndRegisters);
+    let Some(_) = Simd::detect() else { return };
+    for stretch in [Stretch::Twice, Stretch::Extended] {
+        // SAFETY: the processor has the instructions.
+        let hash = |seeds: &[[u8; 32]; 15]| unsafe { blake3::integers(stretch, seeds, &[1; 32]) };
+        let secrets = [[[0; 32]; 15], [[0xff; 32]; 15], rand::random()];
+        assert_eq!(compare_runs(&secrets, hash), Same::InstructionsAndRegisters);
+    }
 }
 
 #[test]
@@ -53,8 +57,10 @@ fn making_and_encoding_points_takes_the_same_instructions_for_any_scalars() {
 #[test]
 fn checking_points_takes_the_same_instructions_for_any_scalars() {
     let Some(base) = base() else { return };
-    let (points, encoded) = base.times_each(&[Scalar::ONE; 7]);
-    let check = |secrets: &[Scalar; LANES]| base.confirms(&secrets[..7], &points, &encoded);
+    let (points, encoded) = base.times_each(&[Scalar::ONE; 9]);
+    let check = |secrets: &[Scalar; LANES]| {
+        base.confirms(&checksum::of(secrets, LANES / 2), &points, &encoded)
+    };
     assert!(compare_runs(&scalars(), check) >= Same::Instructions);
 }
 
@@ -65,5 +71,9 @@ fn deriving_a_nonce_takes_the_same_instructions_for_any_seeds() {
     for simd in [None, Simd::detect().map(Into::into)] {
         let derive = |seeds: &[[u8; 32]; 15]| nonce::derive(simd, seeds, &weights, &[1; 32]);
         assert!(compare_runs(&rand::random::<[_; 10]>(), derive) >= Same::Instructions);
+        let mask = |seeds: &[_; 15]| {
+            nonce::sum(simd, Stretch::Extended, seeds, &weights, [(7, [1; 32]); 2])
+        };
+        assert!(compare_runs(&rand::random::<[_; 3]>(), mask) >= Same::Instructions);
     }
 }

@@ -9,12 +9,13 @@ mod comb;
 mod constant_time;
 mod point;
 mod powers;
+mod related;
 mod rows;
 mod tabled;
 mod verify;
 
-use super::{blake3, digits, field, is_available, sha512_each};
-use crate::{LANES, Signed, challenge::Parts, hash, nonce::Block, table::Table};
+use super::{blake3, blake3_rounds, digits, field, is_available, sha512_each};
+use crate::{LANES, Signed, challenge::Parts, hash, nonce::Stretch, table::Table};
 use comb::{Comb, Scalars};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use point::{NEUTRAL, Point};
@@ -30,7 +31,7 @@ pub struct Points {
     len: usize,
 }
 
-/// A table of 30 kB for multiplying one point.
+/// A table of 50 kB for multiplying one point.
 pub struct FixedBase(Comb);
 
 impl Simd {
@@ -69,13 +70,15 @@ impl Simd {
         unsafe { blake3::keyed_each(mode, key, messages, hashes) }
     }
 
-    pub(crate) fn hash_with_each(
+    pub(crate) fn nonce_columns(
         self,
-        keys: &[[u8; 32]],
-        block: &Block,
-    ) -> [[u32; hash::LANES]; 8] {
+        stretch: Stretch,
+        seeds: &[[u8; 32]],
+        weights: &[i16],
+        input: &[u8; 32],
+    ) -> [i64; 16] {
         // SAFETY: see the top of this file.
-        unsafe { blake3::hash_with_each(keys, block) }
+        unsafe { blake3_rounds::nonce_columns(stretch, seeds, weights, input) }
     }
 
     pub fn fixed_base(self, point: &EdwardsPoint) -> FixedBase {
@@ -88,6 +91,18 @@ impl Simd {
         // SAFETY: see the top of this file.
         let lists = unsafe { rows::decompress(lists, len) }?;
         Some(lists.into_iter().map(|groups| Points { groups, len }).collect())
+    }
+
+    pub fn decompress_related(
+        self,
+        known: &Points,
+        lists: &[&[[u8; 32]]; 4],
+        relations: &[[i64; 4]; 2],
+    ) -> Option<Vec<Points>> {
+        assert!(lists.iter().all(|list| list.len() == known.len));
+        // SAFETY: see the top of this file.
+        let lists = unsafe { related::decompress(&known.groups, lists, relations) }?;
+        Some(lists.into_iter().map(|groups| Points { groups, len: known.len }).collect())
     }
 
     pub fn combine(self, coefficients: &[i64], lists: &[&Points]) -> Points {
@@ -118,15 +133,15 @@ impl FixedBase {
         unsafe { self.0.times(&padded(scalars), scalars.len()) }
     }
 
-    pub fn confirms(&self, secrets: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
-        let mut agree = secrets.len() == points.len && encoded.len() == points.len;
-        let claims = points.groups.iter().zip(encoded.chunks(LANES));
-        for (secrets, (group, encoded)) in secrets.chunks(LANES).zip(claims) {
+    pub fn confirms(&self, checksum: &[Scalar], points: &Points, encoded: &[[u8; 32]]) -> bool {
+        let mut agree = checksum.len() == points.len.min(LANES) && encoded.len() == points.len;
+        for (group, encoded) in points.groups.iter().zip(encoded.chunks(LANES)) {
             let lanes = std::array::from_fn(|lane| *encoded.get(lane).unwrap_or(&NEUTRAL));
             // SAFETY: see the top of this file.
-            agree &= unsafe { self.times(secrets).equals(group) & group.is_encoded_as(&lanes) };
+            agree &= unsafe { group.is_encoded_as(&lanes) };
         }
-        agree
+        // SAFETY: see the top of this file.
+        agree & unsafe { self.times(checksum).equals(&rows::checksum(&points.groups)) }
     }
 }
 
@@ -152,9 +167,9 @@ impl Points {
         self.groups.iter().all(|group| unsafe { group.small_order_lanes() } == u8::MAX)
     }
 
-    pub fn weighted_sum(&self, weights: &[u128]) -> Self {
-        assert_eq!(weights.len(), self.len);
+    pub fn weighted_sums(&self, weights: &[u128]) -> Self {
         // SAFETY: see the top of this file.
-        Self { groups: vec![unsafe { rows::weighted_sum(&self.groups, weights) }], len: 1 }
+        let sums = unsafe { rows::weighted_sum(&self.groups, &weights[..self.groups.len()]) };
+        Self { groups: vec![sums], len: self.len.min(LANES) }
     }
 }

@@ -1,14 +1,14 @@
 //! Points of the Edwards curve, with the complete formulas of RFC 8032 section 5.1.4.
 
 use super::field::Field;
-use crate::LANES;
+use crate::{LANES, plan::Plan};
 
 /// One integer, in five limbs of 51 bits, with the least first.
 type Limbs = [u64; 5];
 
-const ONE: Limbs = [1, 0, 0, 0, 0];
+pub const ONE: Limbs = [1, 0, 0, 0, 0];
 /// The curve's constant, -121665 / 121666.
-const D: Limbs =
+pub const D: Limbs =
     [929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575];
 /// A square root of -1.
 const SQRT_M1: Limbs =
@@ -35,12 +35,46 @@ pub struct Point {
 
 /// Y + X, Y - X, 2Z and 2dT: the form in which a point is added.
 #[derive(Clone, Copy)]
-struct Addend([Field; 4]);
+pub struct Addend([Field; 4]);
 
 /// One to eight times a point, for multiplying it by four bits at a time.
 pub struct Multiples([Addend; 8]);
 
+/// What eight encodings say: y, the lanes whose x is odd, and x^2 = u / v.
+pub struct Ordinate {
+    pub y: Field,
+    pub u: Field,
+    pub v: Field,
+    odd: u8,
+}
+
+impl Ordinate {
+    vectorized! {
+        pub fn new(encoded: &Encoded) -> Self {
+            let (y, one) = (Field::from_bytes(encoded), Field::splat(ONE));
+            let yy = y.square();
+            Self { y, u: yy.sub(one), v: yy.mul(Field::splat(D)).add(one), odd: signs(encoded) }
+        }
+
+        /// The points, and the lanes that are right: those where `x`, or `x` times a root of -1, is
+        /// a square root of u / v.
+        pub fn with_root(&self, x: Field) -> (Point, u8) {
+            let Self { y, u, v, odd } = *self;
+            let vxx = v.mul(x.square());
+            let (is_root, is_root_of_negative) = (vxx.sub(u).zero_lanes(), vxx.add(u).zero_lanes());
+            let x = x.blend(is_root_of_negative, x.mul(Field::splat(SQRT_M1)));
+            let x = x.blend(x.odd_lanes() ^ odd, x.neg());
+            (Point { x, y, z: Field::splat(ONE), t: x.mul(y) }, is_root | is_root_of_negative)
+        }
+    }
+}
+
 impl Point {
+    #[inline]
+    pub fn projective(&self) -> [Field; 3] {
+        [self.x, self.y, self.z]
+    }
+
     pub fn neutral() -> Self {
         let (zero, one) = (Field::splat([0; 5]), Field::splat(ONE));
         Self { x: zero, y: one, z: one, t: zero }
@@ -50,25 +84,9 @@ impl Point {
         /// With the lanes that are on the curve. Like dalek, and unlike RFC 8032 section 5.1.3, it
         /// accepts a y that is not reduced, and a negative zero.
         pub fn decompress<const N: usize>(groups: &[Encoded; N]) -> [(Self, u8); N] {
-            let one = Field::splat(ONE);
-            let [mut y, mut u, mut v, mut uv] = [[one; N]; 4];
-            for i in 0..N {
-                y[i] = Field::from_bytes(&groups[i]);
-                let yy = y[i].square();
-                (u[i], v[i]) = (yy.sub(one), yy.mul(Field::splat(D)).add(one));
-                uv[i] = u[i].mul(v[i]);
-            }
-            let powers = Field::pow_p58(uv);
-            std::array::from_fn(|i| Self::from_root(u[i].mul(powers[i]), y[i], [u[i], v[i]], signs(&groups[i])))
-        }
-
-        /// Where u / v has a square root, that is `x`, or `x` times a root of -1.
-        fn from_root(x: Field, y: Field, [u, v]: [Field; 2], odd: u8) -> (Self, u8) {
-            let vxx = v.mul(x.square());
-            let (is_root, is_root_of_negative) = (vxx.sub(u).zero_lanes(), vxx.add(u).zero_lanes());
-            let x = x.blend(is_root_of_negative, x.mul(Field::splat(SQRT_M1)));
-            let x = x.blend(x.odd_lanes() ^ odd, x.neg());
-            (Self { x, y, z: Field::splat(ONE), t: x.mul(y) }, is_root | is_root_of_negative)
+            let ordinates = groups.each_ref().map(|group| Ordinate::new(group));
+            let powers = Field::pow_p58(ordinates.each_ref().map(|it| it.u.mul(it.v)));
+            std::array::from_fn(|i| ordinates[i].with_root(ordinates[i].u.mul(powers[i])))
         }
 
         /// Makes Z = 1 in all lanes of all `groups`, for one inversion. No point of the curve has
@@ -121,18 +139,23 @@ impl Point {
         }
 
         pub fn add_affine(&mut self, [sum, difference, twice_dt]: &[Field; 3]) {
-            self.add_parts([sum, difference, twice_dt], self.z.add(self.z));
+            self.add_parts([sum, difference, twice_dt], self.z.add(self.z), false);
         }
 
         fn add_addend(&mut self, Addend([sum, difference, twice_z, twice_dt]): &Addend) {
-            self.add_parts([sum, difference, twice_dt], self.z.mul(*twice_z));
+            self.add_parts([sum, difference, twice_dt], self.z.mul(*twice_z), false);
+        }
+
+        fn subtract_addend(&mut self, Addend([sum, difference, twice_z, twice_dt]): &Addend) {
+            self.add_parts([difference, sum, twice_dt], self.z.mul(*twice_z), true);
         }
 
         /// `d` is twice the product of both Zs.
-        fn add_parts(&mut self, [sum, difference, twice_dt]: [&Field; 3], d: Field) {
+        fn add_parts(&mut self, [sum, difference, twice_dt]: [&Field; 3], d: Field, negate_t: bool) {
             let (a, b) = (self.y.sub(self.x).mul(*difference), self.y.add(self.x).mul(*sum));
             let c = self.t.mul(*twice_dt);
             let (e, f, g, h) = (b.sub(a), d.sub(c), d.add(c), b.add(a));
+            let (f, g) = if negate_t { (g, f) } else { (f, g) };
             *self = Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) };
         }
 
@@ -177,12 +200,35 @@ impl Point {
             Self { x: keep(self.x, x), y: keep(self.y, y), z: keep(self.z, z), t: keep(self.t, t) }
         }
 
-        /// The sum of all lanes, in each of them.
-        pub fn sum_of_lanes(mut self) -> Self {
-            for bit in [1, 2, 4] {
-                self.add(&self.swap_lanes(bit));
+        /// The sum that `plan` makes of the `terms`. It keeps their multiples in `table`.
+        pub fn sum(plan: &Plan, terms: &[&Self], table: &mut Vec<Addend>) -> Self {
+            let Some((first, others)) = plan.steps.split_first() else { return Self::neutral() };
+            table.clear();
+            table.reserve(terms.len() * plan.multiples);
+            let mut sum = *terms[first.term];
+            for (term, point) in terms.iter().enumerate().filter(|_| !others.is_empty() || first.multiple > 0) {
+                table.push(point.addend());
+                if plan.multiples > 1 {
+                    let (mut multiple, twice) = (**point, { **point }.double(1).addend());
+                    for at in 1..plan.multiples {
+                        multiple.add_addend(&twice);
+                        table.push(multiple.addend());
+                        if (term, at) == (first.term, first.multiple) {
+                            sum = multiple;
+                        }
+                    }
+                }
             }
-            self
+            if first.is_negative {
+                sum = sum.neg();
+            }
+            sum.double(first.doublings);
+            for step in others {
+                let addend = &table[step.term * plan.multiples + step.multiple];
+                if step.is_negative { sum.subtract_addend(addend) } else { sum.add_addend(addend) }
+                sum.double(step.doublings);
+            }
+            sum
         }
 
         /// Adds each lane's digit, from -8 to 8, times its point.

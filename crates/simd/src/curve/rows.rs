@@ -2,14 +2,12 @@
 
 use super::{
     Points,
-    point::{NEUTRAL, Point, digits},
+    point::{NEUTRAL, Point},
 };
-use crate::LANES;
+use crate::{LANES, plan::Plan};
 
-/// A weight has 128 bits, and its last digit may carry.
-const WEIGHT_DIGITS: usize = 33;
 /// So many groups of points share their doublings. Their multiples fit into the second-level cache.
-const GROUPS_AT_ONCE: usize = 16;
+const GROUPS_AT_ONCE: usize = 64;
 
 vectorized! {
     /// The groups of each list. All have `len` points, and short lists share their square roots.
@@ -42,52 +40,32 @@ vectorized! {
         encoded
     }
 
-    /// Doubles and adds, since the coefficients are small and the same in every lane.
     pub fn combine(coefficients: &[i64], lists: &[&Points]) -> Vec<Point> {
-        let bits = coefficients.iter().fold(0, |bits, it| bits | it.unsigned_abs());
-        let mut sums = vec![Point::neutral(); lists[0].groups.len()];
-        for (at, sum) in sums.iter_mut().enumerate() {
-            // The place of the last term that was added.
-            let mut place = None;
-            for bit in (0..u64::BITS - bits.leading_zeros()).rev() {
-                for (&coefficient, list) in coefficients.iter().zip(lists) {
-                    if coefficient.unsigned_abs() >> bit & 1 == 1 {
-                        let term = if coefficient < 0 { &list.groups[at].neg() } else { &list.groups[at] };
-                        if let Some(last) = place.replace(bit) {
-                            sum.double(last - bit);
-                            sum.add(term);
-                        } else {
-                            *sum = *term;
-                        }
-                    }
-                }
-            }
-            sum.double(place.unwrap_or(0));
+        let (plan, mut table) = (Plan::of_coefficients(coefficients), Vec::new());
+        let (mut terms, mut sums) = (Vec::new(), Vec::with_capacity(lists[0].groups.len()));
+        for at in 0..lists[0].groups.len() {
+            terms.splice(.., lists.iter().map(|list| &list.groups[at]));
+            sums.push(Point::sum(&plan, &terms, &mut table));
         }
         sums
     }
 
-    /// Straus's method in each lane, and then the sum of the lanes.
+    /// In each lane, the sum of the groups, each times its weight.
     pub fn weighted_sum(groups: &[Point], weights: &[u128]) -> Point {
-        let mut total = Point::neutral();
-        let parts = groups.chunks(GROUPS_AT_ONCE).zip(weights.chunks(GROUPS_AT_ONCE * LANES));
-        for (groups, weights) in parts {
-            let mut terms = Vec::with_capacity(groups.len());
-            for (group, weights) in groups.iter().zip(weights.chunks(LANES)) {
-                let bytes: [_; LANES] =
-                    std::array::from_fn(|lane| weights.get(lane).unwrap_or(&0).to_le_bytes());
-                let digits = digits::<WEIGHT_DIGITS>(bytes.each_ref().map(|it| &it[..]));
-                terms.push((group.multiples(), digits));
-            }
-            let mut sum = Point::neutral();
-            for place in (0..WEIGHT_DIGITS).rev() {
-                sum.double(4);
-                for (multiples, digits) in &terms {
-                    sum.add_multiple(multiples, digits[place]);
-                }
-            }
-            total.add(&sum);
+        let (mut total, mut table) = (Point::neutral(), Vec::new());
+        for (groups, weights) in groups.chunks(GROUPS_AT_ONCE).zip(weights.chunks(GROUPS_AT_ONCE)) {
+            total.add(&Point::sum(&Plan::of_weights(weights), &Vec::from_iter(groups), &mut table));
         }
-        total.sum_of_lanes().first_lanes(1)
+        total
+    }
+
+    /// As [`checksum::of`](crate::checksum::of).
+    pub fn checksum(groups: &[Point]) -> Point {
+        let Some((&(mut sum), others)) = groups.split_first() else { return Point::neutral() };
+        for group in others {
+            sum.add({ sum }.double(1));
+            sum.add(group);
+        }
+        sum
     }
 }

@@ -3,8 +3,10 @@
 //! They are in Montgomery's form: x is kept as x R, for R = 2^(BITS COUNT), which is at least 2^260.
 //! Each limb is below 2^BITS, and the whole below 1.25 times 2^256. A product of two such integers,
 //! divided by R, is below 0.1 times 2^256, and its reduction adds less than p.
+//!
+//! Only [`Field::from_bytes`] has a branch or an address that depends on a value.
 
-use super::limbs::*;
+use super::{comb::ENTRIES, limbs::*};
 
 /// One integer, with the least limb first.
 type Integer = [u64; COUNT];
@@ -26,14 +28,6 @@ const OFFSET: Integer = {
         at += 1;
     }
     limbs
-};
-const LANE_MASKS: [[u64; WIDTH]; WIDTH] = {
-    let (mut masks, mut lane) = ([[0; WIDTH]; WIDTH], 0);
-    while lane < WIDTH {
-        masks[lane][lane] = u64::MAX;
-        lane += 1;
-    }
-    masks
 };
 /// 2^512 modulo p.
 const TWO_TO_512: Words = [3, 0xffff_fffb_ffff_ffff, 0xffff_ffff_ffff_fffe, 0x4_ffff_fffd];
@@ -63,6 +57,33 @@ fn join(limbs: Integer) -> [u8; 32] {
 
 #[derive(Clone, Copy)]
 pub struct Field([Limb; COUNT]);
+
+/// Integers of which each lane can take any, in constant time.
+pub struct Choices([Row; COUNT]);
+
+impl Choices {
+    vectorized! {
+        /// Takes [`ENTRIES`] integers, lane by lane.
+        pub fn new<'a>(groups: impl Iterator<Item = &'a Field>) -> Self {
+            let mut limbs = [[0; ENTRIES]; COUNT];
+            for (at, group) in groups.enumerate() {
+                for (values, limb) in limbs.iter_mut().zip(group.0) {
+                    values.as_chunks_mut().0[at] = to_lanes(limb);
+                }
+            }
+            Self(limbs.map(|values| row(&values)))
+        }
+
+        /// By the low six bits of each index.
+        pub fn pick(&self, indices: Limb) -> Field {
+            let mut picked = Field::zero();
+            for at in 0..COUNT {
+                picked.0[at] = pick(&self.0[at], indices);
+            }
+            picked
+        }
+    }
+}
 
 vectorized! {
     fn splat(value: u64) -> Limb {
@@ -106,29 +127,32 @@ impl Field {
 
         /// The reduced integers. Dividing by R leaves at most p.
         pub fn bytes(&self) -> [[u8; 32]; WIDTH] {
-            let limbs = self.mul(&Self::raw([1, 0, 0, 0])).0.map(to_lanes);
-            std::array::from_fn(|lane| match limbs.map(|limb| limb[lane]) {
-                P => [0; 32],
-                integer => join(integer),
-            })
+            let limbs = self.mul(&Self::raw([1, 0, 0, 0])).masked(self.nonzero_lanes()).0.map(to_lanes);
+            std::array::from_fn(|lane| join(limbs.map(|limb| limb[lane])))
         }
 
-        /// Each lane from its own source.
-        pub fn pick(sources: [&Self; WIDTH]) -> Self {
-            let mut picked = Self::zero();
-            for lane in 0..WIDTH {
-                let mask = LANE_MASKS[lane];
-                for (at, limb) in sources[lane].0.iter().enumerate() {
-                    picked.0[at] = add(picked.0[at], and(*limb, from_lanes(mask)));
-                }
+        /// All ones in the lanes whose limbs are neither those of 0 nor those of p. 2 p is out of range.
+        pub fn nonzero_lanes(&self) -> Limb {
+            let (mut from_zero, mut from_p) = (splat(0), splat(0));
+            for (at, &limb) in self.0.iter().enumerate() {
+                (from_zero, from_p) = (add(from_zero, limb), add(from_p, xor(limb, splat(P[at]))));
             }
-            picked
+            let are_positive = and(sub(splat(0), from_zero), sub(splat(0), from_p));
+            sub(splat(0), shift_right(are_positive, splat(63)))
         }
 
-        /// Exchanges the lanes whose numbers differ in just these bits.
-        pub fn swap_lanes(&self, bits: usize) -> Self {
-            let swap = |lanes: [u64; WIDTH]| std::array::from_fn(|lane| lanes[lane ^ bits]);
-            Self(self.0.map(|limb| from_lanes(swap(to_lanes(limb)))))
+        /// Keeps the `lanes` that are all ones, and clears the others.
+        pub fn masked(&self, lanes: Limb) -> Self {
+            self.or_else(lanes, &Self::zero())
+        }
+
+        /// Keeps the `lanes` that are all ones, and takes the others from `other`.
+        pub fn or_else(&self, lanes: Limb, other: &Self) -> Self {
+            let mut limbs = other.0;
+            for (at, limb) in limbs.iter_mut().enumerate() {
+                *limb = xor(*limb, and(xor(*limb, self.0[at]), lanes));
+            }
+            Self(limbs)
         }
 
         /// Adds up to four integers, subtracts up to four, and carries once. What is above 2^256 is

@@ -3,19 +3,23 @@
 //!
 //! A [`Simd`] proves that the processor has those, which is all that the calls below need to be sound.
 
+mod comb;
+#[cfg(all(test, target_os = "linux"))]
+mod constant_time;
 mod field;
 mod point;
 
 use super::{curve::Simd, limbs};
-use crate::p256::{Arithmetic, Combination, Encoded, Table};
+use crate::p256::{Arithmetic, Combination, Encoded, Integer, Table};
+use crate::plan::Plan;
+use comb::Comb;
 use limbs::WIDTH;
+use p256::ProjectivePoint;
 use point::Point;
+use std::sync::OnceLock;
 
-/// So many points share their doublings. Their multiples fit into the second-level cache.
-const POINTS_AT_ONCE: usize = 256;
-
-/// For each group of points, 0 to 15 times that group.
-struct Multiples(Vec<[Point; 16]>);
+/// So many groups of points share their doublings. Their multiples fit into the second-level cache.
+const GROUPS_AT_ONCE: usize = 64;
 
 impl Arithmetic for Simd {
     fn combine(&self, rows: &[&[Encoded]], each: &[Combination]) -> Option<Vec<Vec<Encoded>>> {
@@ -25,97 +29,100 @@ impl Arithmetic for Simd {
         unsafe { combine(rows, each) }
     }
 
-    fn weighted_sum(&self, points: &[Encoded], weights: &[u128]) -> Option<Encoded> {
-        assert_eq!(points.len(), weights.len());
-        // SAFETY: see the top of this file.
-        unsafe { weighted_sum(points, weights) }
+    fn width(&self) -> usize {
+        WIDTH
     }
 
-    fn table(&self, points: &[Encoded]) -> Option<Table> {
+    fn weighted_sums(&self, points: &[Encoded], weights: &[u128]) -> Option<Vec<Encoded>> {
+        assert_eq!(points.len().div_ceil(WIDTH), weights.len());
         // SAFETY: see the top of this file.
-        let (multiples, len) = (unsafe { Multiples::of(points) }?, points.len());
-        Some(Box::new(move |digits| {
-            assert_eq!(digits.len(), len);
+        unsafe { weighted_sums(points, weights) }
+    }
+
+    fn checksum(&self, points: &[Encoded]) -> Option<Vec<Encoded>> {
+        // SAFETY: see the top of this file.
+        unsafe { checksum(points) }
+    }
+
+    fn times_base(&self, secrets: &[Integer]) -> Vec<Encoded> {
+        // A vector that grew would leave copies behind.
+        let mut groups = Vec::with_capacity(secrets.len().div_ceil(WIDTH));
+        // SAFETY: see the top of this file.
+        unsafe {
+            groups.extend(secrets.chunks(WIDTH).map(|it| base().times(&comb::words(it.iter()))));
+            Point::encode(&mut groups, secrets.len())
+        }
+    }
+
+    fn table(&self, key: &ProjectivePoint) -> Option<Table> {
+        // SAFETY: see the top of this file.
+        let key = unsafe { Comb::new(key) }?;
+        Some(Box::new(move |pairs| {
+            let words = |half: usize| comb::words(pairs.iter().map(|pair| &pair[half]));
             // SAFETY: see the top of this file.
-            unsafe { total(&multiples.add_to(Point::zero(), digits)) }
+            unsafe {
+                let sums = base().times(&words(0)).add(&key.times(&words(1)));
+                Point::encode(&mut [sums], pairs.len())
+            }
         }))
     }
 }
 
 vectorized! {
+    fn base() -> &'static Comb {
+        static BASE: OnceLock<Comb> = OnceLock::new();
+        BASE.get_or_init(|| Comb::new(&ProjectivePoint::GENERATOR).expect("it is a point"))
+    }
+
     fn combine(rows: &[&[Encoded]], each: &[Combination]) -> Option<Vec<Vec<Encoded>>> {
         let (len, groups) = (rows[0].len(), rows[0].len().div_ceil(WIDTH));
-        let mut sums = vec![Point::zero(); groups * each.len()];
+        let plans = |it: &Combination| [Plan::of_coefficients(&it.coefficients), Plan::of_coefficients(&[it.factor])];
+        let (plans, mut sums) = (Vec::from_iter(each.iter().map(plans)), vec![Point::zero(); groups * each.len()]);
         for at in 0..groups {
             let points: Vec<_> = rows.iter().map(|row| Point::decode(&row[at * WIDTH..])).collect::<Option<_>>()?;
-            for (sum, it) in sums[at..].iter_mut().step_by(groups).zip(each) {
-                *sum = double_and_add(&[it.factor], &[double_and_add(&it.coefficients, &points)]);
+            for (sum, [inner, outer]) in sums[at..].iter_mut().step_by(groups).zip(&plans) {
+                *sum = follow(outer, &[follow(inner, &points)]);
             }
         }
-        let encoded = Point::encode(&sums);
+        let encoded = Point::encode(&mut sums, each.len() * groups * WIDTH);
         Some((0..each.len()).map(|at| encoded[at * groups * WIDTH..][..len].to_vec()).collect())
     }
 
-    /// The coefficients are small, and the same in every lane. They are taken in non-adjacent form,
-    /// whose digits are those of 3 c less those of c, halved.
-    fn double_and_add(coefficients: &[i64], points: &[Point]) -> Point {
-        let bits = coefficients.iter().fold(0, |bits, it| bits | it.unsigned_abs());
-        let mut sum: Option<Point> = None;
-        for bit in (1..=u64::BITS + 1 - bits.leading_zeros()).rev() {
-            sum = sum.map(|sum| sum.add(&sum));
-            for (&coefficient, point) in coefficients.iter().zip(points) {
-                let size = i128::from(coefficient.unsigned_abs());
-                let digit = (((3 * size) >> bit) & 1) - ((size >> bit) & 1);
-                if digit != 0 {
-                    let term = if (digit < 0) == (coefficient < 0) { *point } else { point.neg() };
-                    sum = Some(sum.map_or(term, |sum| sum.add(&term)));
-                }
+    fn follow(plan: &Plan, terms: &[Point]) -> Point {
+        let mut larger = Vec::with_capacity(terms.len() * (plan.multiples - 1));
+        for term in terms.iter().filter(|_| plan.multiples > 1) {
+            let (mut multiple, twice) = (*term, term.double(1));
+            for _ in 1..plan.multiples {
+                multiple = multiple.add(&twice);
+                larger.push(multiple);
             }
+        }
+        let mut sum: Option<Point> = None;
+        for step in &plan.steps {
+            let term = match step.multiple {
+                0 => &terms[step.term],
+                multiple => &larger[step.term * (plan.multiples - 1) + multiple - 1],
+            };
+            let term = if step.is_negative { &term.neg() } else { term };
+            sum = Some(sum.as_ref().map_or(*term, |sum| sum.add(term)).double(step.doublings));
         }
         sum.unwrap_or(Point::zero())
     }
 
-    /// Straus's method in each lane.
-    fn weighted_sum(points: &[Encoded], weights: &[u128]) -> Option<Encoded> {
-        let mut all = Point::zero();
-        for (points, weights) in points.chunks(POINTS_AT_ONCE).zip(weights.chunks(POINTS_AT_ONCE)) {
-            let (multiples, mut sum) = (Multiples::of(points)?, Point::zero());
-            let bits = u128::BITS - weights.iter().fold(0, |bits, it| bits | it).leading_zeros();
-            for shift in (0..bits).step_by(4).rev() {
-                let digits = Vec::from_iter(weights.iter().map(|it| (it >> shift) as u8 & 15));
-                sum = multiples.add_to((0..4).fold(sum, |sum, _| sum.add(&sum)), &digits);
-            }
-            all = all.add(&sum);
+    fn weighted_sums(points: &[Encoded], weights: &[u128]) -> Option<Vec<Encoded>> {
+        let mut sums = Point::zero();
+        for (points, weights) in points.chunks(GROUPS_AT_ONCE * WIDTH).zip(weights.chunks(GROUPS_AT_ONCE)) {
+            let groups: Vec<_> = points.chunks(WIDTH).map(|it| Point::decode(it)).collect::<Option<_>>()?;
+            sums = sums.add(&follow(&Plan::of_weights(weights), &groups));
         }
-        Some(total(&all))
+        Some(Point::encode(&mut [sums], points.len().min(WIDTH)))
     }
 
-    fn total(lanes: &Point) -> Encoded {
-        Point::encode(&[lanes.sum_of_lanes()])[0]
-    }
-}
-
-impl Multiples {
-    vectorized! {
-        fn of(points: &[Encoded]) -> Option<Self> {
-            let mut all = Vec::with_capacity(points.len().div_ceil(WIDTH));
-            for group in points.chunks(WIDTH) {
-                let mut multiples = [Point::zero(); 16];
-                multiples[1] = Point::decode(group)?;
-                for at in 2..16 {
-                    multiples[at] = multiples[at - 1].add(&multiples[1]);
-                }
-                all.push(multiples);
-            }
-            Some(Self(all))
+    fn checksum(points: &[Encoded]) -> Option<Vec<Encoded>> {
+        let mut sums = Point::zero();
+        for group in points.chunks(WIDTH) {
+            sums = sums.double(1).add(&sums).add(&Point::decode(group)?);
         }
-
-        /// Adds each point, times its digit, to its lane of `sum`.
-        fn add_to(&self, sum: Point, digits: &[u8]) -> Point {
-            self.0.iter().zip(digits.chunks(WIDTH)).fold(sum, |sum, (multiples, digits)| {
-                let indices = std::array::from_fn(|lane| *digits.get(lane).unwrap_or(&0));
-                sum.add(&Point::pick(multiples, indices))
-            })
-        }
+        Some(Point::encode(&mut [sums], points.len().min(WIDTH)))
     }
 }

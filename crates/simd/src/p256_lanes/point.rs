@@ -1,8 +1,11 @@
 //! Points of y^2 = x^3 - 3 x + b in projective coordinates, one in each lane.
 
-use super::{field::Field, limbs::WIDTH};
+use super::{
+    field::Field,
+    limbs::{WIDTH, from_lanes, to_lanes},
+};
 use crate::p256::{Encoded, ZERO};
-use std::sync::OnceLock;
+use std::{hint::black_box, sync::OnceLock};
 
 /// FIPS 186-5, by way of SP 800-186, section 3.2.1.3.
 const B: [u128; 2] =
@@ -16,9 +19,9 @@ struct Constants {
 
 #[derive(Clone, Copy)]
 pub struct Point {
-    x: Field,
-    y: Field,
-    z: Field,
+    pub x: Field,
+    pub y: Field,
+    pub z: Field,
 }
 
 vectorized! {
@@ -48,42 +51,39 @@ impl Point {
             let lanes: [&Encoded; WIDTH] = std::array::from_fn(|lane| points.get(lane).unwrap_or(&ZERO));
             let half = |half: usize| Field::from_bytes(lanes.map(|it| &it.as_chunks().0[half]), radix);
             let (x, y) = (half(0)?, half(1)?);
-            let errors = Field::sum([&x.mul(&x).mul(&x), b], [&x, &x, &x, &y.mul(&y)]).bytes();
-            let is_zero = lanes.map(|it| *it == ZERO);
-            (0..WIDTH).all(|lane| is_zero[lane] || errors[lane] == [0; 32]).then_some(())?;
-            Some(Self::pick(&[Self { x, y, z: *one }, Self::zero()], is_zero.map(u8::from)))
+            let is_finite = lanes.map(|it| if *it == ZERO { 0 } else { u64::MAX });
+            let error = Field::sum([&x.mul(&x).mul(&x), b], [&x, &x, &x, &y.mul(&y)]);
+            (to_lanes(error.masked(from_lanes(is_finite)).nonzero_lanes()) == [0; WIDTH]).then_some(())?;
+            Some(Self { x, y: y.or_else(from_lanes(is_finite), one), z: one.masked(from_lanes(is_finite)) })
         }
 
-        /// All lanes of all groups, for one inversion.
-        pub fn encode(groups: &[Self]) -> Vec<Encoded> {
+        /// Divides x and y by z, for one inversion in all, and makes both zero at infinity. What is left
+        /// are no points any more. It takes constant time, and leaves no z on the heap.
+        pub fn normalize(groups: &mut [Self]) {
             let one = &constants().one;
-            let (mut product, mut factors) = (*one, Vec::with_capacity(groups.len()));
-            for group in groups {
-                let is_zero = group.z.bytes().map(|z| z == [0; 32]);
-                let z = Field::pick(is_zero.map(|it| if it { one } else { &group.z }));
-                factors.push((product, z, is_zero));
-                product = product.mul(&z);
+            let mut product = *one;
+            for group in groups.iter_mut() {
+                let is_finite = group.z.nonzero_lanes();
+                let (before, z) = (product.masked(is_finite), group.z.or_else(is_finite, one));
+                (*group, product) = (Self { x: group.x.mul(&before), y: group.y.mul(&before), z }, product.mul(&z));
             }
-            let (mut inverse, mut encoded) = (product.invert(), vec![[ZERO; WIDTH]; groups.len()]);
-            for ((group, (before, z, is_zero)), lanes) in groups.iter().zip(&factors).zip(&mut encoded).rev() {
-                let over_z = inverse.mul(before);
-                inverse = inverse.mul(z);
-                let (x, y) = (group.x.mul(&over_z).bytes(), group.y.mul(&over_z).bytes());
-                for lane in (0..WIDTH).filter(|lane| !is_zero[*lane]) {
-                    lanes[lane].copy_from_slice([x[lane], y[lane]].as_flattened());
+            let mut inverse = product.invert();
+            for group in groups.iter_mut().rev() {
+                (*group, inverse) = (Self { x: group.x.mul(&inverse), y: group.y.mul(&inverse), z: *one }, inverse.mul(&group.z));
+            }
+            black_box(groups);
+        }
+
+        /// The first `len` points. It uses the groups up, as [`Self::normalize`] does.
+        pub fn encode(groups: &mut [Self], len: usize) -> Vec<Encoded> {
+            Self::normalize(groups);
+            let mut encoded = vec![ZERO; len];
+            for (group, lanes) in groups.iter().zip(encoded.chunks_mut(WIDTH)) {
+                for ((point, x), y) in lanes.iter_mut().zip(group.x.bytes()).zip(group.y.bytes()) {
+                    point.copy_from_slice([x, y].as_flattened());
                 }
             }
-            encoded.into_flattened()
-        }
-
-        /// Each lane from the entry of `table` that its index names.
-        pub fn pick(table: &[Self], indices: [u8; WIDTH]) -> Self {
-            let entries = indices.map(|index| &table[usize::from(index)]);
-            Self {
-                x: Field::pick(entries.map(|it| &it.x)),
-                y: Field::pick(entries.map(|it| &it.y)),
-                z: Field::pick(entries.map(|it| &it.z)),
-            }
+            encoded
         }
 
         pub fn neg(&self) -> Self {
@@ -113,12 +113,23 @@ impl Point {
             }
         }
 
-        /// The sum of all lanes, in every lane.
-        pub fn sum_of_lanes(&self) -> Self {
-            (0..WIDTH.ilog2()).fold(*self, |sum, bit| {
-                let [x, y, z] = [&sum.x, &sum.y, &sum.z].map(|it| it.swap_lanes(1 << bit));
-                sum.add(&Self { x, y, z })
-            })
+        /// Doubles it so many `times`. The formula is dbl-2007-bl of the Explicit-Formulas Database. It
+        /// fails only at infinity, since no point has a y of zero, and there it gives three zeros.
+        pub fn double(&self, times: u32) -> Self {
+            if times == 0 {
+                return *self;
+            }
+            let Self { mut x, mut y, mut z } = *self;
+            for _ in 0..times {
+                let half_w = &Field::sum([&x, &z], []).mul(&Field::sum([&x], [&z]));
+                let (w, s) = (&Field::sum([half_w; 3], []), &Field::sum([&y.mul(&z); 2], []));
+                let r = &y.mul(s);
+                let (half_b, rr) = (&x.mul(r), &r.mul(r));
+                let h = &Field::sum([&w.mul(w)], [half_b; 4]);
+                y = Field::sum([&w.mul(&Field::sum([half_b; 2], [h]))], [rr; 2]);
+                (x, z) = (h.mul(s), s.mul(s).mul(s));
+            }
+            Self { x, y: y.or_else(self.z.nonzero_lanes(), &constants().one), z }
         }
     }
 }

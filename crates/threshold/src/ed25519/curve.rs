@@ -7,7 +7,7 @@ use curve25519_dalek::{
 use septet_simd::{Simd, nonce};
 
 use super::equation::KeyTables;
-use crate::curve::Curve;
+use crate::{curve::Curve, hash};
 
 /// The curve and the signatures of RFC 8032.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,7 @@ pub struct Ed25519;
 
 impl Curve for Ed25519 {
     const NAME: &str = "Ed25519";
+    const BATCH_DOMAIN: &str = hash::BATCH;
     const COFACTOR: i64 = 8;
     const WORDS: usize = 1;
 

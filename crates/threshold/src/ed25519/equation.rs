@@ -5,48 +5,46 @@ use std::sync::OnceLock;
 use curve25519_dalek::{
     EdwardsPoint, Scalar, edwards::EdwardsBasepointTable, traits::BasepointTable,
 };
-use septet_simd::{FixedBase, Points, Simd};
+use septet_simd::{FixedBase, LANES, Points, Simd};
 
-use super::own_nonces::Bases;
+use super::{own_nonces::Bases, products};
 use crate::Share;
 
-/// Multiples of the public key, for either arithmetic. Each has 30 kB, and is made when first used.
+/// Multiples of the public key, for either arithmetic. Each has up to 50 kB, and is made when first used.
 #[derive(Default)]
 pub struct KeyTables {
     plain: OnceLock<Box<EdwardsBasepointTable>>,
     in_lanes: OnceLock<FixedBase>,
 }
 
-/// Up to so many signatures in lanes are verified faster one by one than folded.
-pub(super) const MAX_UNFOLDED: usize = septet_simd::LANES;
-
 /// The right side of the equation. No point has torsion.
 pub(super) enum Expected {
     /// The weighted sum of a batch's points R.
     Folded(EdwardsPoint),
-    FoldedInLanes(Simd, Points),
-    /// The points R themselves.
-    Each(Simd, Points),
+    /// Each lane has an equation of its own, so the positions that lie side by side share a weight.
+    InLanes(Simd, Points),
 }
-
-/// The batch's values of s or of c, and their weighted sum.
-type Values<'a> = (&'a [Scalar], Scalar);
 
 impl Expected {
     /// Whether the responses answer the challenges, under the batch's nonce points and the key.
-    pub fn verifies(&self, share: &Share, responses: Values, challenges: Values) -> bool {
+    pub fn verifies(&self, share: &Share, weights: &[u128], values: [&[Scalar]; 2]) -> bool {
         let (tables, key) = (&share.key_tables, share.point(0));
-        let (simd, points, responses, challenges) = match self {
-            Self::Folded(point) => {
-                let key = tables.plain.get_or_init(|| Box::new(EdwardsBasepointTable::create(key)));
-                return EdwardsPoint::mul_base(&responses.1) - key.mul_base(&challenges.1)
-                    == *point;
-            }
-            Self::FoldedInLanes(simd, sum) => (*simd, sum, &[responses.1][..], &[challenges.1][..]),
-            Self::Each(simd, points) => (*simd, points, responses.0, challenges.0),
+        let fold = |values: &[Scalar], width: usize| {
+            let lane = |first| values.iter().skip(first).step_by(width).map(Scalar::to_bytes);
+            Vec::from_iter((0..width.min(values.len())).map(|it| products::fold(weights, lane(it))))
         };
-        let key = tables.in_lanes.get_or_init(|| simd.fixed_base(key));
-        let sums = simd.combine(&[1, 1], &[points, &key.times_public(challenges)]);
-        Bases::get(simd).standard.times_public(responses).equals(&sums)
+        match self {
+            Self::Folded(point) => {
+                let [response, challenge] = values.map(|it| fold(it, 1)[0]);
+                let key = tables.plain.get_or_init(|| Box::new(EdwardsBasepointTable::create(key)));
+                EdwardsPoint::mul_base(&response) - key.mul_base(&challenge) == *point
+            }
+            Self::InLanes(simd, points) => {
+                let [responses, challenges] = values.map(|it| fold(it, LANES));
+                let key = tables.in_lanes.get_or_init(|| simd.fixed_base(key));
+                let sums = simd.combine(&[1, 1], &[points, &key.times_public(&challenges)]);
+                Bases::get(*simd).standard.times_public(&responses).equals(&sums)
+            }
+        }
     }
 }

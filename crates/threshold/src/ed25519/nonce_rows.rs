@@ -11,6 +11,9 @@ use crate::Group;
 use crate::poly::{Cleared, Parity};
 use crate::sign::Row;
 
+/// Shorter rows share their square roots, which then cost less than the way around them.
+const MIN_FOR_PARITIES: usize = 5;
+
 /// The rows of 2f + 1 sites that lie on one polynomial at every position.
 pub(super) struct NonceRows {
     pub simd: Simd,
@@ -26,13 +29,17 @@ impl NonceRows {
     /// and `own` has its points.
     pub fn new(simd: Simd, group: Group, own: Points, rows: &[(u8, &Row)]) -> Option<Self> {
         let sites: Vec<u8> = rows.iter().map(|(site, _)| *site).collect();
-        let mut decoded =
-            simd.decompress(&Vec::from_iter(rows[1..].iter().map(|(_, row)| &row[..])))?;
-        decoded.insert(0, own);
         let threshold = usize::from(group.threshold());
-        let (basis, basis_rows) = (&sites[..threshold], &decoded[..threshold]);
-        for (site, row) in sites.iter().zip(&decoded).skip(threshold) {
-            Parity::new(group, basis, *site).holds_for_rows(simd, basis_rows, row).then_some(())?;
+        let (basis, witnesses) = sites.split_at(threshold);
+        let parities =
+            Vec::from_iter(witnesses.iter().map(|site| Parity::new(group, basis, *site)));
+        let theirs = Vec::from_iter(rows[1..].iter().map(|(_, row)| &row[..]));
+        let mut decoded = decode_by_parities(simd, &own, &theirs, &parities)
+            .or_else(|| simd.decompress(&theirs))?;
+        decoded.insert(0, own);
+        let basis_rows = &decoded[..threshold];
+        for (parity, row) in parities.iter().zip(&decoded[threshold..]) {
+            parity.holds_for_rows(simd, basis_rows, row).then_some(())?;
         }
         let at_zero = Cleared::new(group, basis, 0).evaluate_rows(simd, basis_rows);
         let encoded = rows[..threshold].iter().map(|(_, row)| (*row).clone()).collect();
@@ -51,4 +58,17 @@ impl NonceRows {
         let points = self.encoded.iter().map(point).collect::<Option<_>>()?;
         Some((&self.sites[..self.encoded.len()], points))
     }
+}
+
+/// Spares the square roots, in a group of seven whose first quorum is honest.
+fn decode_by_parities(
+    simd: Simd,
+    own: &Points,
+    theirs: &[&[[u8; 32]]],
+    parities: &[Parity],
+) -> Option<Vec<Points>> {
+    let [first, second] = parities else { return None };
+    let relations = [first.0[..].try_into().ok()?, second.0[..].try_into().ok()?];
+    (theirs[0].len() >= MIN_FOR_PARITIES).then_some(())?;
+    simd.decompress_related(own, theirs.try_into().ok()?, &relations)
 }

@@ -3,7 +3,8 @@
 //! One wrong point from an honest site gives f liars the key. So each nonce r is derived twice, from
 //! two copies of the seeds. Whichever arithmetic makes the points, the bytes to be sent must also
 //! encode both r B and (r / m)(m B), for a constant m. Those two products share no table, digit or
-//! intermediate value, so a flaw in the arithmetic shows as well as a flipped bit does.
+//! intermediate value, so a flaw in the arithmetic shows as well as a flipped bit does. In lanes, the
+//! second product is made only of the nonces' [checksum], and compared with that of the points.
 
 use std::sync::{LazyLock, OnceLock};
 
@@ -11,7 +12,7 @@ use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, edwards::EdwardsBasepointTable,
     traits::BasepointTable,
 };
-use septet_simd::{FixedBase, Points, Simd};
+use septet_simd::{FixedBase, LANES, Points, Simd, checksum};
 use zeroize::Zeroizing;
 
 use super::Ed25519;
@@ -52,10 +53,11 @@ impl Bases {
     }
 
     /// The points of `nonces`, if they are also those of `again`.
-    fn checked_points(&self, nonces: &[Scalar], again: &mut [Scalar]) -> Option<(Points, Row)> {
+    fn checked_points(&self, nonces: &[Scalar], again: &[Scalar]) -> Option<(Points, Row)> {
         let (points, row) = self.standard.times_each(nonces);
-        again.iter_mut().for_each(|nonce| *nonce *= self.to_second);
-        self.second.confirms(again, &points, &row).then_some((points, row))
+        let sums = &mut checksum::of(again, LANES)[..again.len().min(LANES)];
+        sums.iter_mut().for_each(|sum| *sum *= self.to_second);
+        self.second.confirms(sums, &points, &row).then_some((points, row))
     }
 }
 
@@ -87,7 +89,7 @@ impl OwnNonces {
             let row = checked_row(&points, &mut again)?;
             return Some(Self { nonces, row, points: OwnPoints::Plain(points) });
         };
-        let (points, row) = Bases::get(simd).checked_points(&nonces, &mut again)?;
+        let (points, row) = Bases::get(simd).checked_points(&nonces, &again)?;
         Some(Self { nonces, points: OwnPoints::InLanes(simd, points), row })
     }
 }
@@ -103,13 +105,30 @@ mod tests {
     #[test]
     fn there_is_no_row_if_any_nonce_differs_between_its_two_derivations() {
         for bases in Simd::detect().map(Bases::get) {
-            assert!(bases.checked_points(&nonces(), &mut nonces()).is_some());
+            assert!(bases.checked_points(&nonces(), &nonces()).is_some());
             for position in 0..nonces().len() {
                 let mut faulty = nonces();
                 faulty[position] += Scalar::ONE;
-                assert!(bases.checked_points(&faulty, &mut nonces()).is_none());
-                assert!(bases.checked_points(&nonces(), &mut faulty).is_none());
+                assert!(bases.checked_points(&faulty, &nonces()).is_none());
+                assert!(bases.checked_points(&nonces(), &faulty).is_none());
             }
+        }
+    }
+
+    /// A plain sum would miss both.
+    #[test]
+    fn there_is_no_row_if_two_nonces_are_swapped_or_have_opposite_errors() {
+        let pairs = (0..nonces().len()).flat_map(|one| (0..one).map(move |other| (one, other)));
+        for (bases, (one, other)) in
+            pairs.flat_map(|it| Simd::detect().map(move |simd| (Bases::get(simd), it)))
+        {
+            let (mut swapped, mut opposite) = (nonces(), nonces());
+            swapped.swap(one, other);
+            opposite[one] += Scalar::ONE;
+            opposite[other] -= Scalar::ONE;
+            assert!(
+                [swapped, opposite].iter().all(|it| bases.checked_points(it, &nonces()).is_none())
+            );
         }
     }
 
@@ -132,7 +151,7 @@ mod tests {
             Bases { standard: wrong(), ..Bases::new(simd) },
             Bases { second: wrong(), ..Bases::new(simd) },
         ] {
-            assert!(bases.checked_points(&nonces(), &mut nonces()).is_none());
+            assert!(bases.checked_points(&nonces(), &nonces()).is_none());
         }
     }
 }

@@ -3,7 +3,7 @@
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
 use septet_simd::Simd;
 
-use super::equation::{Expected, MAX_UNFOLDED};
+use super::equation::Expected;
 use super::{Ed25519, nonce_rows::NonceRows};
 use crate::sign::{ByPosition, Row};
 use crate::{Group, curve::Curve, poly::Cleared};
@@ -41,12 +41,7 @@ impl Polynomials {
     /// What the signatures are verified against. The first weight is 1.
     pub fn expected(&self, weights: &[u128]) -> Expected {
         match self {
-            Self::ByRow(rows) if weights.len() <= MAX_UNFOLDED => {
-                Expected::Each(rows.simd, rows.at_zero.clone())
-            }
-            Self::ByRow(rows) => {
-                Expected::FoldedInLanes(rows.simd, rows.at_zero.weighted_sum(weights))
-            }
+            Self::ByRow(rows) => Expected::InLanes(rows.simd, rows.at_zero.weighted_sums(weights)),
             Self::ByPosition(accepted) => Expected::Folded(match &accepted.at_zero[..] {
                 [] => EdwardsPoint::default(),
                 [only] => *only,

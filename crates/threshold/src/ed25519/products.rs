@@ -31,6 +31,10 @@ pub(super) fn sum<const BYTES: usize>(
     Scalar::from_bytes_mod_order_wide(&wide)
 }
 
+pub(super) fn fold(weights: &[u128], values: impl Iterator<Item = [u8; 32]>) -> Scalar {
+    sum(weights.iter().zip(values).map(|(weight, value)| (weight.to_le_bytes(), value)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

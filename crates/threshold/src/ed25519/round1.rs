@@ -15,6 +15,10 @@ const MIN_FOR_AVX2: usize = 4;
 impl Scheme for Ed25519 {
     type FirstRound = Nonces;
 
+    fn signers(group: Group) -> u8 {
+        group.threshold()
+    }
+
     fn simd_for(messages: usize) -> Option<Simd> {
         Simd::get().filter(|simd| simd.is_avx512() || messages >= MIN_FOR_AVX2)
     }

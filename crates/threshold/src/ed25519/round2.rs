@@ -1,6 +1,6 @@
 //! Round 2: signatures from any f+1 right shares.
 //!
-//! Secret random weights fold the batch into one equation, so verifying all the signatures that
+//! Secret random weights fold the batch into one equation, or one for each SIMD lane, so verifying all the signatures that
 //! f+1 rows would give is one curve operation. If they fail, the rows cannot all be right. As soon
 //! as f+1 right rows are here too, there is a position where the rows are not on one polynomial.
 //! Each share at that one position is verified on its own, which drops at least one liar and never
@@ -26,7 +26,6 @@ pub struct Combiner {
     challenges: Vec<Scalar>,
     weights: Vec<u128>,
     expected: Expected,
-    folded_challenge: Scalar,
     own: Shares,
     /// In order of arrival.
     rows: Vec<Shares>,
@@ -37,14 +36,9 @@ struct Shares {
     site: u8,
     /// All are canonical.
     values: Row,
-    folded: Scalar,
 }
 
 impl Shares {
-    fn new(site: u8, values: Row, weights: &[u128]) -> Self {
-        Self { site, folded: fold(weights, values.iter().copied()), values }
-    }
-
     fn at(&self, position: usize) -> Scalar {
         Scalar::from_bytes_mod_order(self.values[position])
     }
@@ -70,8 +64,7 @@ impl Combiner {
         Self {
             group,
             expected,
-            folded_challenge: fold(&weights, challenges.iter().map(Scalar::to_bytes)),
-            own: Shares::new(share.site(), values, &weights),
+            own: Shares { site: share.site(), values },
             rows: Vec::new(),
             polynomials,
             nonce_points,
@@ -101,12 +94,10 @@ impl Combiner {
     /// of 2^-128), with or without the cofactor.
     fn signatures(&self, share: &Share, basis: &[&Shares]) -> Option<Vec<[u8; 64]>> {
         let lagrange = share.fractions.at_zero(&sites(basis));
-        let interpolate = |value: &dyn Fn(&Shares) -> [u8; 32]| -> Scalar {
+        let at = |position: usize| {
             let pairs = lagrange.iter().zip(basis);
-            products::sum(pairs.map(|(factor, row)| (factor.to_bytes(), value(row))))
+            products::sum(pairs.map(|(factor, row)| (factor.to_bytes(), row.values[position])))
         };
-        let folded = interpolate(&|row| row.folded.to_bytes());
-        let at = |position: usize| interpolate(&|row| row.values[position]);
         let responses = Vec::from_iter((0..self.challenges.len()).map(at));
         let signature = |(nonce_point, response): (&[u8; 32], &Scalar)| {
             let mut signature = [0; 64];
@@ -115,7 +106,7 @@ impl Combiner {
             signature
         };
         self.expected
-            .verifies(share, (&responses, folded), (&self.challenges, self.folded_challenge))
+            .verifies(share, &self.weights, [&responses, &self.challenges])
             .then(|| self.nonce_points.iter().zip(&responses).map(signature).collect())
     }
 
@@ -123,7 +114,8 @@ impl Combiner {
     fn disagreement(&self, basis: &[&Shares], other: &Shares) -> Option<usize> {
         let parity = Parity::new(self.group, &sites(basis), other.site);
         let rows = || basis.iter().copied().chain([other]);
-        if parity.holds_for_scalars::<Ed25519>(rows().map(|row| row.folded)) {
+        let fold = |row: &Shares| products::fold(&self.weights, row.values.iter().copied());
+        if parity.holds_for_scalars::<Ed25519>(rows().map(fold)) {
             return None;
         }
         (0..self.challenges.len()).find(|&position| {
@@ -143,7 +135,7 @@ impl SecondRound<Ed25519> for Combiner {
         // The shares are public. dalek's test takes constant time, and as long as two products.
         let greatest = (-Scalar::ONE).to_bytes();
         match row.iter().all(|bytes| bytes.iter().rev().le(greatest.iter().rev())) {
-            true => self.rows.push(Shares::new(site, row.clone(), &self.weights)),
+            true => self.rows.push(Shares { site, values: row.clone() }),
             false => peers.liars.insert(site),
         }
     }
@@ -204,9 +196,4 @@ fn challenges(
 /// The nonce point under which `response` answers `challenge` for the owner of `key`.
 fn implied_nonce(response: &Scalar, challenge: &Scalar, key: &EdwardsPoint) -> EdwardsPoint {
     EdwardsPoint::vartime_double_scalar_mul_basepoint(&-challenge, key, response)
-}
-
-fn fold(weights: &[u128], values: impl Iterator<Item = [u8; 32]>) -> Scalar {
-    let pairs = weights.iter().zip(values);
-    products::sum(pairs.map(|(weight, value)| (weight.to_le_bytes(), value)))
 }

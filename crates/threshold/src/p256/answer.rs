@@ -4,7 +4,7 @@ use p256::Scalar;
 use septet_simd::Simd;
 use sha2::{Digest, Sha256};
 
-use super::curve::{halves, modulo_order};
+use super::curve::{halves, modulo_order, reduce_sum};
 use super::{P256, Share};
 use crate::{curve::Curve, hash, poly, sign::Row};
 
@@ -23,18 +23,24 @@ impl Challenge {
         };
         messages.iter().zip(nonce_points).map(challenge).collect()
     }
+}
 
-    /// The names of the polynomials that mask an answer: that of a, and then by turns one of z's
-    /// terms and one of y's.
-    ///
+/// Names the polynomials that mask an answer.
+pub(super) struct Masks([u8; 32]);
+
+impl Masks {
     /// Rule 9: they cover r, so answers under two views of round 1 have only k and x in common.
-    pub fn mask_inputs(&self, nonce_input: &[u8; 32]) -> impl Iterator<Item = [u8; 32]> + use<> {
-        let first = hash::public(hash::MASKS, &(nonce_input, P256::scalar_to_bytes(&self.r)));
-        (0..=u8::MAX).map(move |number| {
-            let mut input = first;
-            input[0] = number;
-            input
-        })
+    pub fn for_each(nonce_inputs: &[[u8; 32]], challenges: &[Challenge]) -> Vec<Self> {
+        let rs = Vec::from_iter(challenges.iter().map(|it| P256::scalar_to_bytes(&it.r)));
+        let parts = Vec::from_iter(nonce_inputs.iter().zip(&rs).map(|(input, r)| [&input[..], r]));
+        septet_simd::hash::derive_each(hash::MASKS, &parts).into_iter().map(Self).collect()
+    }
+
+    /// That of a is the first. Then come, by turns, one of z's terms and one of y's.
+    pub fn input(&self, number: u8) -> [u8; 32] {
+        let mut input = self.0;
+        input[0] = number;
+        input
     }
 }
 
@@ -47,20 +53,21 @@ pub(super) fn row(
     challenges: &[Challenge],
     simd: Option<Simd>,
 ) -> Row {
-    let group = share.sharing().group();
-    let (site, scale) =
-        (Scalar::from(u64::from(share.seeds[copy].site)), poly::nonce_scale::<P256>(group));
-    let value = |input: [u8; 32]| share.seeds[copy].value::<P256>(&input, simd);
-    let answer = |(input, challenge): ([u8; 32], &Challenge)| {
-        let mut masks = challenge.mask_inputs(&input).map(value);
-        let mut mask = || masks.next().expect("there are more than 2f+1 inputs");
-        let a = mask();
-        // Rule 10: f terms of degree f, times i to i^f, cover every coefficient that f sites lack.
-        let add_term = |zeros: [Scalar; 2], _| zeros.map(|zero| (zero + mask()) * site);
-        let [z, y] = (0..group.faults()).fold([Scalar::ZERO; 2], add_term);
-        let w = a * scale * value(input) + z;
+    let (group, seeds) = (share.sharing().group(), &share.seeds[copy]);
+    let (faults, scale) = (group.faults(), poly::nonce_scale::<P256>(group));
+    let answer = |((masks, challenge), input): ((&Masks, &Challenge), &[u8; 32])| {
+        let a = reduce_sum(&seeds.mask([(1, masks.input(0))], simd));
+        // Rule 10: f terms of degree f, times i^f down to i, cover every coefficient that f sites lack.
+        let [z, y] = [1, 2].map(|first| {
+            let power = |term: u8| u16::from(seeds.site).pow((faults - term).into());
+            let terms = (0..faults).map(|term| (power(term), masks.input(first + 2 * term)));
+            reduce_sum(&seeds.mask(terms, simd))
+        });
+        let w = a * scale * seeds.value::<P256>(input, simd) + z;
         let u = a * (challenge.h + challenge.r * share.secret[copy]) + y;
         [w, u].map(|half| P256::scalar_to_bytes(&half))
     };
-    share.nonce_inputs(messages).into_iter().zip(challenges).flat_map(answer).collect()
+    let inputs = share.nonce_inputs(messages);
+    let masks = Masks::for_each(&inputs, challenges);
+    masks.iter().zip(challenges).zip(&inputs).flat_map(answer).collect()
 }

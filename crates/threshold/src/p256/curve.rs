@@ -1,21 +1,20 @@
-//! The curve P-256. Secret multiples are from AWS-LC, whose assembly has tables for them, and all
-//! else is from RustCrypto.
+//! The curve P-256. Single secret multiples are from AWS-LC, whose assembly has tables for them,
+//! and all else is from RustCrypto.
 
 use std::sync::{LazyLock, OnceLock};
 
 use aws_lc_rs::agreement::{ECDH_P256, PrivateKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use p256::elliptic_curve::ops::{LinearCombination, Reduce};
-use p256::elliptic_curve::{
-    BatchNormalize, Group, PrimeField, ff::FromUniformBytes, point::AffineCoordinates,
-};
+use p256::elliptic_curve::{Group, PrimeField, ff::FromUniformBytes, point::AffineCoordinates};
 use p256::{AffinePoint, FieldBytes, ProjectivePoint, Scalar};
 use septet_simd::{
-    Simd, nonce,
+    Simd,
+    nonce::{self, Stretch},
     p256::{Table, ZERO},
 };
 
-use crate::curve::Curve;
+use crate::{curve::Curve, hash};
 
 /// The curve and the signatures of FIPS 186-5. A point is x and y, and a signature r and s, each in
 /// 32 bytes with the greatest first.
@@ -29,6 +28,10 @@ static ORDER: LazyLock<nonce::Modulus> = LazyLock::new(|| {
 fn reversed<const N: usize>(mut bytes: [u8; N]) -> [u8; N] {
     bytes.reverse();
     bytes
+}
+
+pub(super) fn reduce_sum(sum: &nonce::Sum) -> Scalar {
+    P256::reduce(&reversed(ORDER.shorten(sum)))
 }
 
 /// A hash or a coordinate as a scalar.
@@ -60,6 +63,7 @@ pub(super) fn encoded_multiple(scalar: &Scalar) -> (ProjectivePoint, [u8; 64]) {
 
 impl Curve for P256 {
     const NAME: &str = "P-256";
+    const BATCH_DOMAIN: &str = hash::ECDSA_BATCH;
     const COFACTOR: i64 = 1;
     const WORDS: usize = 2;
 
@@ -68,8 +72,8 @@ impl Curve for P256 {
     /// With y, which saves each peer a square root.
     type Encoded = [u8; 64];
     type Shift = [u8; 32];
-    /// Multiples of the base point and of the key. They take 280 kB, and are made when first used.
-    type KeyTables = OnceLock<Table>;
+    /// Multiples of the key. They take 220 kB, and are made when first used.
+    type KeyTables = OnceLock<Option<Table>>;
 
     fn scalar_from_bytes(bytes: &[u8; 32]) -> Option<Scalar> {
         Scalar::from_repr((*bytes).into()).into_option()
@@ -88,7 +92,7 @@ impl Curve for P256 {
     }
 
     fn derive(simd: Option<Simd>, seeds: &[[u8; 32]], weights: &[i16], input: &[u8; 32]) -> Scalar {
-        Self::reduce(&reversed(ORDER.shorten(&nonce::sum(simd, seeds, weights, input))))
+        reduce_sum(&nonce::sum(simd, Stretch::Twice, seeds, weights, [(1, *input)]))
     }
 
     fn mul_base(scalar: &Scalar) -> ProjectivePoint {
@@ -109,12 +113,7 @@ impl Curve for P256 {
     }
 
     fn encode_each(points: &[ProjectivePoint]) -> Vec<[u8; 64]> {
-        let encode = |point: AffinePoint| match point == AffinePoint::IDENTITY {
-            true => ZERO,
-            false => concat([point.x().into(), point.y().into()]),
-        };
-        let affine: Vec<_> = ProjectivePoint::batch_normalize(points);
-        affine.into_iter().map(encode).collect()
+        septet_simd::p256::encode_each(points)
     }
 
     fn decode(bytes: &[u8; 64]) -> Option<ProjectivePoint> {

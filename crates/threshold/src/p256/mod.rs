@@ -16,6 +16,7 @@
 mod answer;
 mod curve;
 mod equation;
+mod own_points;
 mod round1;
 mod round2;
 mod sums;

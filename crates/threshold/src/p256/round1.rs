@@ -1,22 +1,19 @@
 //! Round 1: our nonce points, and then our answer under those that a quorum has agreed on.
 
 use septet_simd::{Simd, p256::Encoded};
-use subtle::ConstantTimeEq as _;
 use zeroize::Zeroizing;
 
 use super::answer::{self, Challenge};
-use super::{
-    P256, Share,
-    curve::{encoded_multiple, halves},
-    equation::Equation,
-    round2::Combiner,
-    sums,
-};
+use super::{P256, Share, curve::halves, equation::Equation, own_points, round2::Combiner, sums};
 use crate::sign::{Committed, Decoder, FirstRound, Peers, Row, Scheme};
 use crate::{Group, curve::Curve};
 
 impl Scheme for P256 {
     type FirstRound = Nonces;
+
+    fn signers(group: Group) -> u8 {
+        group.quorum()
+    }
 }
 
 pub struct Nonces {
@@ -41,12 +38,9 @@ impl FirstRound<P256> for Nonces {
     type Second = Combiner;
 
     fn start(share: &Share, inputs: &[[u8; 32]], simd: Option<Simd>) -> Option<(Self, Row)> {
-        let nonces = share.seeds[0].nonces::<P256>(inputs, simd);
-        let (points, encoded): (_, Vec<_>) = nonces.iter().map(encoded_multiple).unzip();
-        bool::from(nonces.ct_eq(&share.seeds[1].nonces::<P256>(inputs, simd))).then_some(())?;
-        let row: Row = encoded.iter().flat_map(halves).collect();
+        let row: Row = own_points::make(share, inputs, simd)?.iter().flat_map(halves).collect();
         let group = share.sharing().group();
-        let decoder = Decoder::new(group, share.site(), points, row.clone());
+        let decoder = Decoder::new(group, share.site(), Vec::new(), row.clone());
         Some((Self { simd, decoder, group, has_tried_lanes: false, nonce_points: None }, row))
     }
 

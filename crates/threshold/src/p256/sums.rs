@@ -33,29 +33,39 @@ pub(super) fn nonce_points(simd: Simd, group: Group, rows: &[(u8, &Row)]) -> Opt
     (points == again && sums.iter().flatten().all(|sum| *sum == ZERO)).then_some(points)
 }
 
-/// The sum of the points, each times its weight. Gives nothing if one is not on the curve.
+/// How many sums an equation has. Position i counts in sum i modulo this.
+pub(super) fn width(simd: Option<Simd>) -> usize {
+    simd.map_or(1, |simd| simd.p256().width())
+}
+
+/// The sums of the points, with one weight for each group of [`width`]. Gives nothing if a point is not on the curve.
 pub(super) fn weighted(
     simd: Option<Simd>,
     points: &[Encoded],
     weights: &[u128],
-) -> Option<Encoded> {
+) -> Option<Vec<Encoded>> {
     if let Some(simd) = simd {
-        return simd.p256().weighted_sum(points, weights);
+        return simd.p256().weighted_sums(points, weights);
     }
     let points: Vec<_> = points.iter().map(P256::decode).collect::<Option<_>>()?;
     let weights = Vec::from_iter(weights.iter().copied().map(Scalar::from));
-    Some(P256::encode(&P256::weighted_sum(&weights, &points)))
+    Some(vec![P256::encode(&P256::weighted_sum(&weights, &points))])
 }
 
-/// The first factor times the base point, plus the second times the key.
-pub(super) fn of_base_and_key(simd: Option<Simd>, share: &Share, factors: [Scalar; 2]) -> Encoded {
-    let points = [ProjectivePoint::GENERATOR, *share.point(0)];
-    let Some(simd) = simd else { return P256::encode(&P256::weighted_sum(&factors, &points)) };
-    let table = share.key_tables.get_or_init(|| {
-        let doublings = |point| std::iter::successors(Some(point), |it| Some(P256::double(it)));
-        let powers = points.into_iter().flat_map(|point| doublings(point).take(256).step_by(4));
-        simd.p256().table(&P256::encode_each(&Vec::from_iter(powers))).expect("they are points")
-    });
-    let bytes = factors.iter().flat_map(|factor| P256::scalar_to_bytes(factor).into_iter().rev());
-    table(&Vec::from_iter(bytes.flat_map(|byte| [byte & 15, byte >> 4])))
+/// For each pair, the first factor times the base point, plus the second times the key.
+pub(super) fn of_base_and_key(
+    simd: Option<Simd>,
+    share: &Share,
+    pairs: &[[Scalar; 2]],
+) -> Vec<Encoded> {
+    let key = share.point(0);
+    match simd.and_then(|simd| share.key_tables.get_or_init(|| simd.p256().table(key)).as_ref()) {
+        Some(table) => {
+            table(&Vec::from_iter(pairs.iter().map(|it| it.each_ref().map(P256::scalar_to_bytes))))
+        }
+        None => {
+            let sum = |pair: &[_; 2]| P256::weighted_sum(pair, &[ProjectivePoint::GENERATOR, *key]);
+            P256::encode_each(&Vec::from_iter(pairs.iter().map(sum)))
+        }
+    }
 }

@@ -90,7 +90,7 @@ impl<C: Scheme> Batch<C> {
             return Self { outgoing, peers, searches: 0, state: State::Corrupted };
         };
         // Hashed last, so that the row is for no batch at all if an input has changed meanwhile.
-        let id = BatchId::new(&inputs);
+        let id = BatchId::new(&share, &inputs);
         let outgoing = vec![Outgoing::new(&share, &id, Round::Nonces, row)];
         let mut weight_seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut weight_seed[..]);
@@ -161,6 +161,20 @@ impl<C: Scheme> Batch<C> {
         self.advance();
     }
 
+    /// For each round, the fewest further packets with which it could end, unless it needs no more.
+    pub fn lacks(&self) -> [Option<usize>; 2] {
+        let State::Signing(signing) = &self.state else { return [None; 2] };
+        let group = signing.share.sharing().group();
+        let lacks = |sites: u8, heard: Sites| {
+            usize::from(sites - 1).saturating_sub(heard.iter().count()).max(1)
+        };
+        let is_open = matches!(&signing.stage, Stage::Nonces(opening) if !opening.has_ended);
+        [
+            is_open.then(|| lacks(group.quorum(), signing.heard[0])),
+            Some(lacks(C::signers(group), signing.heard[1])),
+        ]
+    }
+
     /// All that we have to say to a peer so far, also after finishing. Nothing for ourselves.
     pub fn packets_for(&self, to: u8) -> Vec<Packet> {
         self.outgoing.iter().filter_map(|outgoing| outgoing.packet_for(to)).collect()
@@ -207,7 +221,7 @@ impl<C: Scheme> Batch<C> {
             let weights = weights(weight_seed, messages.len());
             let response = round.respond(committed, share, messages, weights);
             // The messages are compared last, so that a change after round 1 cannot get past both.
-            let unchanged = BatchId::new(&share.nonce_inputs(messages)) == *id;
+            let unchanged = BatchId::new(share, &share.nonce_inputs(messages)) == *id;
             let Some((mut combiner, row)) = response.filter(|_| unchanged) else {
                 self.state = State::Corrupted;
                 return;

@@ -41,7 +41,7 @@ impl Packet {
         to: u8,
     ) -> Option<Self> {
         let inputs = share.nonce_inputs(messages);
-        Outgoing::new(share, &BatchId::new(&inputs), round, row).packet_for(to)
+        Outgoing::new(share, &BatchId::new(share, &inputs), round, row).packet_for(to)
     }
 
     /// 1 or 2.
@@ -72,8 +72,8 @@ impl Packet {
 pub(super) struct BatchId([u8; 32]);
 
 impl BatchId {
-    pub fn new(nonce_inputs: &[[u8; 32]]) -> Self {
-        Self(hash::public(hash::BATCH, &nonce_inputs))
+    pub fn new<C: Curve>(_: &Share<C>, nonce_inputs: &[[u8; 32]]) -> Self {
+        Self(hash::public(C::BATCH_DOMAIN, &nonce_inputs))
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{Group, curve::Curve};
 pub struct Decoder<C: Curve> {
     group: Group,
     me: u8,
-    /// Empty if our points were made in lanes.
+    /// Empty if our points are to be decoded like the others.
     own: Vec<C::Point>,
     own_row: Row,
     /// In order of arrival, still encoded: only a quorum's rows are ever decoded in full.

@@ -3,7 +3,7 @@
 use septet_simd::Simd;
 
 use super::{Decoder, Peers, Row};
-use crate::{curve::Curve, share::Share};
+use crate::{Group, curve::Curve, share::Share};
 
 /// The caller's word that a batch's messages may be signed. Round 2 cannot start without it.
 #[derive(Debug)]
@@ -20,6 +20,9 @@ impl Committed {
 pub trait Scheme: Curve {
     /// A site's state until it has made its row of round 2.
     type FirstRound: FirstRound<Self>;
+
+    /// How many sites' shares make a signature.
+    fn signers(group: Group) -> u8;
 
     /// The instructions with which so many messages are signed fastest.
     fn simd_for(_messages: usize) -> Option<Simd> {

@@ -77,6 +77,23 @@ fn round_1_takes_2f_plus_1_different_sites() {
     }
 }
 
+/// A replica holds packets back until there are so many.
+#[test]
+fn a_batch_lacks_just_the_packets_that_end_each_round() {
+    let period = Period::generate(7, &mut rng(1));
+    let honest = period.sign(&messages(1));
+    let mut batch = honest.victim(1);
+    let mut lacks_after = |round, senders: &[u8]| {
+        honest.deliver(round, senders, 1, &mut batch);
+        batch.lacks()
+    };
+    assert_eq!(lacks_after(Nonces, &[]), [Some(4), Some(2)]);
+    assert_eq!(lacks_after(Nonces, &[2, 2, 3, 4]), [Some(1), Some(2)]);
+    assert_eq!(lacks_after(Shares, &[7]), [Some(1), Some(1)]);
+    assert_eq!(lacks_after(Nonces, &[5]), [None, Some(1)]);
+    assert_eq!(lacks_after(Shares, &[6]), [None, None]);
+}
+
 /// One hostile packet. Liars that pick the same position collude: their errors lie on one
 /// polynomial, which is zero at the victim and at f-1 other sites.
 fn random_lie(honest: &Transcript, round: Round, link: [u8; 2], rng: &mut ChaCha20Rng) -> Packet {

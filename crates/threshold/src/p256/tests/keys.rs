@@ -30,9 +30,14 @@ fn a_signature_has_the_low_s_and_is_the_same_in_any_batch() {
 #[test]
 fn the_derivations_are_pinned() {
     let shares = shares::<P256>(7, &mut rng(4));
-    let packets = Transcript::new(&shares, messages(2)).batches[0].packets_for(2);
-    let digest = blake3::hash(&borsh::to_vec(&packets).unwrap());
-    assert_eq!(&digest.to_hex()[..32], "4ab495f4c250e3ce9c688ff46ef283e2");
+    let truth = Transcript::new(&shares, messages(2));
+    let pin = |bytes: &[u8]| blake3::hash(bytes).to_hex()[..32].to_owned();
+    let packets = borsh::to_vec(&truth.batches[0].packets_for(2)).unwrap();
+    // Signatures are part of a version's root, so unlike the packets they may never change.
+    assert_eq!(
+        [pin(&packets), pin(truth.signatures.as_flattened())],
+        ["29d9d1561f2e7e43254bc6d8ec61fb3f", "8314f590f4d52e8c636d583946ac17f7"]
+    );
 }
 
 #[test]
@@ -93,24 +98,26 @@ fn zero_is_a_point_and_what_is_off_the_curve_is_not() {
     }
 }
 
-/// A site's k and a in both orders of their bytes, with their bits inverted.
+/// A site's nonces k and its first a, in both orders of their bytes, with their bits inverted.
 fn inverted_secrets(truth: &Transcript) -> Vec<[u8; 32]> {
     let share = truth.share(1);
-    let input = share.nonce_inputs(&truth.messages)[0];
-    let challenge = Challenge::for_each(&truth.messages, &truth.signatures)[0];
-    let inputs = [input].into_iter().chain(challenge.mask_inputs(&input).take(1));
-    let secrets =
-        inputs.map(|input| P256::scalar_to_bytes(&share.seeds[0].value::<P256>(&input, None)));
-    let inverted = secrets.map(|secret| secret.map(|byte| !byte));
+    let nonces = share.seeds[0].nonces::<P256>(&share.nonce_inputs(&truth.messages), None);
+    let secrets = nonces.iter().copied().chain([truth.mask(1, 0)]);
+    let inverted = secrets.map(|secret| P256::scalar_to_bytes(&secret).map(|byte| !byte));
     inverted.flat_map(|it| [it, std::array::from_fn(|index| it[31 - index])]).collect()
 }
 
 #[test]
 fn no_nonce_or_mask_is_left_in_memory() {
-    let shares = shares::<P256>(4, &mut rng(10));
-    let truth = Transcript::new(&shares, messages(1));
+    // The longer batch makes its points in lanes.
+    [(1, 10), (11, 11)].into_iter().for_each(leaves_no_secret);
+}
+
+fn leaves_no_secret((count, seed): (usize, u64)) {
+    let shares = shares::<P256>(4, &mut rng(seed));
+    let truth = Transcript::new(&shares, messages(count));
     let inverted = with_clean_stack(|| inverted_secrets(&truth));
-    let mut batch = Batch::start(shares[0].clone(), messages(1), &mut rng(0));
+    let mut batch = Batch::start(shares[0].clone(), messages(count), &mut rng(0));
     assert!(!is_in_memory(&inverted));
     (2..=3).for_each(|from| batch.receive(from, truth.packet(Round::Nonces, from, 1)));
     batch.commit(Committed::by_finalized_block());

@@ -11,7 +11,8 @@ use p256::Scalar;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use super::{Batch, P256, Share};
+use super::answer::{Challenge, Masks};
+use super::{Batch, P256, Share, curve::reduce_sum};
 use crate::{Committed, Packet, Round, curve::Curve};
 
 fn rng(seed: u64) -> ChaCha20Rng {
@@ -87,6 +88,14 @@ impl<'a> Transcript<'a> {
 
     fn packet(&self, round: Round, from: u8, to: u8) -> Packet {
         self.batches[usize::from(from) - 1].packets_for(to).swap_remove(round as usize - 1)
+    }
+
+    /// One of a site's masks for the first message.
+    fn mask(&self, site: u8, number: u8) -> Scalar {
+        let (share, challenges) =
+            (self.share(site), Challenge::for_each(&self.messages, &self.signatures));
+        let masks = Masks::for_each(&share.nonce_inputs(&self.messages), &challenges);
+        reduce_sum(&share.seeds[0].mask([(1, masks[0].input(number))], None))
     }
 
     /// A site's w and u.

@@ -24,9 +24,7 @@ impl<'a> Thieves<'a> {
 
     /// Of an honest site, this serves only to play a site that has dropped a rule.
     fn mask(&self, site: u8, number: usize) -> Scalar {
-        let share = self.truth.share(site);
-        let input = share.nonce_inputs(&self.truth.messages)[0];
-        share.seeds[0].value::<P256>(&self.challenge.mask_inputs(&input).nth(number).unwrap(), None)
+        self.truth.mask(site, number as u8)
     }
 
     /// A polynomial's value at zero is the first of these, plus the second times its value at 1.
