@@ -2,6 +2,7 @@
 //! The requests for [`ticks`] are its other notices.
 
 mod crew;
+mod mailbox;
 mod reshare;
 mod rounds;
 mod ticks;

@@ -4,7 +4,7 @@
 //! Rule: a replica repeats both rounds on request until it has stored a seal that covers the
 //! batch. So a task outlives its signatures, and ends only when it is retired.
 
-use super::crew::Crew;
+use super::{crew::Crew, mailbox::Mailbox};
 use crate::{
     hooks::VoterHooks,
     net::{inbox::Inbox, links::Outbox, outgoing::Urgency},
@@ -34,11 +34,11 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::oneshot;
 
 const PARTS: usize = 4;
-/// Each part costs twelve packets, and a wake-up for most of them.
-const MIN_PART_MESSAGES: usize = 256;
+/// Up to so many stay together. Each part costs twelve packets, five wake-ups, and several inversions.
+const PART_MESSAGES: usize = 384;
 /// A packet with so many words fits the lane.
 const MAX_ROW_WORDS: usize = 1024;
 /// A batch up to this size takes about a millisecond in all, and stays on the runtime's thread.
@@ -46,8 +46,6 @@ const SMALL_BATCH_MESSAGES: usize = 32;
 /// Packets held from each site for batches that this replica has not yet begun, and their words.
 const MAX_EARLY_PACKETS: usize = 1024;
 const MAX_EARLY_WORDS: usize = 512 * MAX_ROW_WORDS;
-/// Packets from each site that wait for one batch's task. No site can crowd out another's.
-const MAX_QUEUED_PACKETS: usize = 8;
 const MAX_RETRY: Duration = Duration::from_secs(1);
 
 pub type Signature = [u8; 64];
@@ -90,8 +88,10 @@ impl Signers {
     ) -> impl Iterator<Item = Part<'a>> {
         let batches = by_key.iter().flat_map(|(key, messages)| {
             let most = MAX_ROW_WORDS / self.share(*key).words();
-            let size = messages.len().div_ceil(PARTS).clamp(MIN_PART_MESSAGES, most);
-            messages.chunks(size).map(|messages| (*key, messages))
+            let count = messages.len().div_ceil(PART_MESSAGES).clamp(1, PARTS);
+            messages
+                .chunks(messages.len().div_ceil(count).clamp(1, most))
+                .map(|messages| (*key, messages))
         });
         let id = move |part| BatchId { height, block, part };
         batches.zip(0..).map(move |((key, messages), part)| Part { id: id(part), key, messages })
@@ -117,13 +117,9 @@ struct Routes {
     retired_height: u64,
 }
 
-/// A packet, and its place in a queue.
-type Queued = (Peer, Message, OwnedSemaphorePermit);
-
 /// The way to one batch's task.
 struct Route {
-    queue: mpsc::UnboundedSender<Queued>,
-    places: BTreeMap<Site, Arc<Semaphore>>,
+    mailbox: Arc<Mailbox>,
     /// Opens round 2.
     commit: Option<oneshot::Sender<Done>>,
 }
@@ -131,14 +127,9 @@ struct Route {
 /// Where a batch's signatures go.
 type Done = oneshot::Sender<Vec<Signature>>;
 
-impl Route {
-    fn offer(&mut self, peer: Peer, message: Message) {
-        let new = || Arc::new(Semaphore::new(MAX_QUEUED_PACKETS));
-        if let Ok(place) =
-            self.places.entry(peer.site).or_insert_with(new).clone().try_acquire_owned()
-        {
-            let _ = self.queue.send((peer, message, place));
-        }
+impl Drop for Route {
+    fn drop(&mut self) {
+        self.mailbox.close();
     }
 }
 
@@ -221,13 +212,13 @@ impl<E: Runtime> Signer<E> {
         }
         let messages: Vec<Vec<u8>> = messages.iter().map(|message| message.to_vec()).collect();
         let (commit, committed) = oneshot::channel();
-        let (queue, mut packets) = mpsc::unbounded_channel();
-        let mut route = Route { queue, places: BTreeMap::new(), commit: Some(commit) };
+        let packets = Arc::new(Mailbox::new());
+        let route = Route { mailbox: packets.clone(), commit: Some(commit) };
         let mut routes = self.routes.lock();
         for early in routes.early.values_mut() {
             while let Some(at) = early.iter().position(|(_, message)| message.batch == id) {
                 let (peer, message) = early.remove(at).expect("just found");
-                route.offer(peer, message);
+                route.mailbox.offer(peer, message);
             }
         }
         routes.running.insert(id, route);
@@ -263,10 +254,10 @@ impl<E: Runtime> Signer<E> {
                 repeated_at: BTreeMap::new(),
             };
             select! {
-                _ = rounds.run(&ctx, urgencies, &mut packets, committed) => {},
+                _ = rounds.run(&ctx, urgencies, &packets, committed) => {},
                 _ = chain.sealed.after(id.height - 1) => {},
             }
-            while let Some(queued) = packets.recv().await {
+            while let Some(queued) = packets.next(rounds.batch.lacks()).await {
                 rounds.hear(queued, ctx.current());
             }
         };
@@ -301,8 +292,8 @@ impl Routes {
     }
 
     fn route(&mut self, peer: Peer, message: Message) {
-        if let Some(route) = self.running.get_mut(&message.batch) {
-            route.offer(peer, message);
+        if let Some(route) = self.running.get(&message.batch) {
+            route.mailbox.offer(peer, message);
         } else if message.batch.height > self.retired_height
             && message.packet.row().len() <= MAX_ROW_WORDS
         {
@@ -335,7 +326,7 @@ impl Rounds {
         &mut self,
         ctx: &impl Runtime,
         [first_urgency, urgency]: [Urgency; 2],
-        packets: &mut mpsc::UnboundedReceiver<Queued>,
+        packets: &Mailbox,
         mut committed: oneshot::Receiver<Done>,
     ) {
         let mut links_made = self.links_made.get();
@@ -346,7 +337,7 @@ impl Rounds {
                     Ok(done) => break done,
                     Err(_) => return,
                 },
-                packet = packets.recv() => match packet {
+                packet = packets.next(self.batch.lacks()) => match packet {
                     Some(queued) => self.hear(queued, ctx.current()),
                     None => return,
                 },
@@ -383,7 +374,7 @@ impl Rounds {
                         self.tell(card.id, &card.member.identity, 1, true);
                     }
                 },
-                packet = packets.recv() => match packet {
+                packet = packets.next(self.batch.lacks()) => match packet {
                     Some(queued) => self.hear(queued, ctx.current()),
                     None => return,
                 },
@@ -395,7 +386,7 @@ impl Rounds {
         }
     }
 
-    fn hear(&mut self, (peer, message, _place): Queued, now: SystemTime) {
+    fn hear(&mut self, (peer, message): (Peer, Message), now: SystemTime) {
         if self.roster.site_of(&peer.identity) == Some(peer.site) {
             // An honest site waits twice as long before it asks again.
             let is_due = |at: &SystemTime| !(*at..*at + self.node.timing.retry).contains(&now);
