@@ -2,7 +2,7 @@
 //! of section 2 of its specification.
 
 use super::blake3::{Words, add, integers, rotate_right, splat, xor};
-use super::limbs::{WIDTH, add_low, from_lanes, sub, to_lanes, widen};
+use super::limbs::{WIDTH, add_short_product, from_lanes, sub, to_lanes, widen};
 use crate::hash::{LANES, Mode};
 use crate::nonce::{self, Block, Stretch};
 
@@ -31,7 +31,7 @@ vectorized! {
             for (words, weight) in integers(stretch, seeds, input).iter().zip(weights) {
                 let size = from_lanes([weight.unsigned_abs().into(); WIDTH]);
                 for (sum, words) in sums[usize::from(*weight < 0)].iter_mut().zip(words.as_chunks().0) {
-                    *sum = add_low(*sum, widen(words), size);
+                    *sum = add_short_product(*sum, widen(words), size);
                 }
             }
         }

@@ -73,12 +73,13 @@ impl Modulus {
         let (mut short, mut carry) = ([0; 64], 0_u128);
         for (at, bytes) in short.as_chunks_mut().0.iter_mut().enumerate() {
             let word =
-                |of: &[u8; 32]| of.as_chunks().0.get(at).map_or(0, |it| u32::from_le_bytes(*it));
+                |of: &[u8; 32]| of.as_chunks().0.get(at).map_or(0, |it| u64::from_le_bytes(*it));
+            let above = if at < 7 { sum.low[2 * at + 1] } else { 0 };
             carry = carry
                 .wrapping_add(top.wrapping_mul(word(&self.unit).into()))
                 .wrapping_add(word(&self.offset).into())
-                .wrapping_add(if at < 15 { sum.low[at].into() } else { 0 });
-            (*bytes, carry) = ((carry as u32).to_le_bytes(), carry >> 32);
+                .wrapping_add(u128::from(above) << 32 | u128::from(sum.low[2 * at]));
+            (*bytes, carry) = ((carry as u64).to_le_bytes(), carry >> 64);
         }
         short
     }
@@ -112,7 +113,7 @@ pub fn sum(
         }
         factors += i64::from(factor);
     }
-    let sizes: i64 = weights.iter().map(|it| i64::from(it.unsigned_abs())).sum();
+    let sizes = weights.iter().fold(0_i64, |all, it| all.wrapping_add(it.unsigned_abs().into()));
     assert!(seeds.len() == weights.len() && sizes * factors <= MAX_WEIGHT);
     carry(&sums)
 }

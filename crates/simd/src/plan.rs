@@ -35,26 +35,31 @@ impl Plan {
 
     /// Takes each weight's size, and whether it is negative.
     fn new(weights: impl Iterator<Item = (u128, bool)> + Clone) -> Self {
-        let window: u32 = if weights.clone().all(|(size, _)| size <= MAX_SMALL) { 2 } else { 4 };
-        let mut steps = Vec::new();
+        let all = weights.clone().fold(0, |all, (size, _)| all | size);
+        let (window, terms): (u32, _) =
+            (if all <= MAX_SMALL { 2 } else { 4 }, weights.clone().count());
+        // By place, and then by term. The top digit may lie one place above its weight.
+        let mut digits = vec![0_i8; terms * (u128::BITS + 1 - all.leading_zeros()) as usize];
         for (term, (mut rest, is_negative)) in weights.enumerate() {
             let mut place = 0;
             while rest != 0 {
                 (place, rest) = (place + rest.trailing_zeros(), rest >> rest.trailing_zeros());
                 // A negative digit at the top would only make the weight longer.
                 let bits = if rest >> window == 0 { window - 1 } else { window };
-                let digit = rest as usize % (1 << bits);
+                let digit = (rest % (1 << bits)) as i8;
                 let borrows = digit >> (window - 1) == 1;
-                let multiple = if borrows { (1 << window) - digit } else { digit } / 2;
-                let is_negative = is_negative != borrows;
-                steps.push(Step { term, multiple, is_negative, doublings: place });
+                let digit = digit - (i8::from(borrows) << window);
+                digits[place as usize * terms + term] = if is_negative { -digit } else { digit };
                 (place, rest) = (place + bits, (rest >> bits) + u128::from(borrows));
             }
         }
-        // Until here, each step has counted all the doublings that follow it.
-        steps.sort_unstable_by_key(|step| std::cmp::Reverse(step.doublings));
-        for at in 1..steps.len() {
-            steps[at - 1].doublings -= steps[at].doublings;
+        let mut steps: Vec<Step> = Vec::with_capacity(digits.len() / 4);
+        for digits in digits.rchunks(terms.max(1)) {
+            steps.last_mut().into_iter().for_each(|last| last.doublings += 1);
+            for (term, digit) in digits.iter().enumerate().filter(|(_, digit)| **digit != 0) {
+                let multiple = usize::from(digit.unsigned_abs() / 2);
+                steps.push(Step { term, multiple, is_negative: *digit < 0, doublings: 0 });
+            }
         }
         Self { multiples: 1 << (window - 2), steps }
     }

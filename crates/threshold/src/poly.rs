@@ -133,6 +133,23 @@ impl Parity {
     }
 }
 
+/// A quorum with the basis first whose parities take the fewest additions. The first site stays first.
+pub fn in_cheapest_order(group: Group, quorum: &[u8]) -> Vec<u8> {
+    let order = |mask: u16| {
+        let mut places = Vec::from_iter(0..quorum.len());
+        places.sort_by_key(|place| mask >> place & 1 == 0);
+        Vec::from_iter(places.into_iter().map(|place| quorum[place]))
+    };
+    let additions = |sites: &Vec<u8>| {
+        let (basis, witnesses) = sites.split_at(group.threshold().into());
+        let coefficients = witnesses.iter().flat_map(|site| Parity::new(group, basis, *site).0);
+        coefficients.map(i64::unsigned_abs).map(|it| it.ilog2() + it.count_ones()).sum::<u32>()
+    };
+    let bases = (1..1_u16 << quorum.len()).step_by(2);
+    let bases = bases.filter(|mask| mask.count_ones() == group.threshold().into());
+    bases.map(order).min_by_key(additions).expect("a quorum holds a basis")
+}
+
 /// Evaluates [`nonce_scale`] times a polynomial of points, at one place.
 pub struct Cleared {
     pub coefficients: Vec<i64>,

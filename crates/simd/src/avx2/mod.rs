@@ -1,11 +1,11 @@
-//! The arithmetic for processors with AVX2.
+//! The arithmetic for processors with AVX2 and FMA.
 
 #![allow(unsafe_code)]
 
-/// Marks functions as needing AVX2, which makes its intrinsics safe inside them.
+/// Marks functions as needing AVX2 and FMA, which makes their intrinsics safe inside them.
 macro_rules! vectorized {
     ($($function:item)*) => {
-        $(#[target_feature(enable = "avx2")] #[inline] $function)*
+        $(#[target_feature(enable = "avx2,fma")] #[inline] $function)*
     };
 }
 
@@ -27,7 +27,7 @@ use crate::LANES;
 use std::arch::x86_64::*;
 
 fn is_available() -> bool {
-    is_x86_feature_detected!("avx2")
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
 }
 
 vectorized! {

@@ -10,10 +10,31 @@ const MASK: i64 = (1 << 51) - 1;
 #[derive(Clone, Copy)]
 pub struct Field([__m512i; 5]);
 
+/// 32 integers of which each lane can take any.
+pub struct Choices([Field; 4]);
+
+impl Choices {
+    vectorized! {
+        pub fn new(sets: [Field; 4]) -> Self {
+            Self(sets)
+        }
+
+        /// By the low five bits of each index.
+        pub fn pick(&self, indices: __m512i) -> Field {
+            let (mut picked, is_high) = (self.0[0], _mm512_test_epi64_mask(indices, _mm512_set1_epi64(16)));
+            for i in 0..5 {
+                let of_16 = |set: usize| _mm512_permutex2var_epi64(self.0[set].0[i], indices, self.0[set + 1].0[i]);
+                picked.0[i] = _mm512_mask_blend_epi64(is_high, of_16(0), of_16(2));
+            }
+            picked
+        }
+    }
+}
+
 vectorized! {
     /// Takes less than 2^59. It rotates, because the compiler turns shifts into two multiplications.
     fn times_19(x: __m512i) -> __m512i {
-        _mm512_add_epi64(_mm512_add_epi64(_mm512_rol_epi64::<4>(x), _mm512_rol_epi64::<1>(x)), x)
+        _mm512_add_epi64(_mm512_add_epi64(_mm512_rol_epi64::<4>(x), x), _mm512_slli_epi64::<1>(x))
     }
 
     fn low_51_bits(x: __m512i) -> __m512i {
@@ -114,16 +135,6 @@ impl Field {
             self
         }
 
-        /// Each lane takes one of the 32 integers, by the low five bits of its index.
-        pub fn pick(sets: &[Self; 4], indices: __m512i) -> Self {
-            let (mut picked, is_high) = (sets[0], _mm512_test_epi64_mask(indices, _mm512_set1_epi64(16)));
-            for i in 0..5 {
-                let of_16 = |set: usize| _mm512_permutex2var_epi64(sets[set].0[i], indices, sets[set + 1].0[i]);
-                picked.0[i] = _mm512_mask_blend_epi64(is_high, of_16(0), of_16(2));
-            }
-            picked
-        }
-
         /// Exchanges the lanes whose numbers differ in just these bits.
         pub fn swap_lanes(mut self, bits: u64) -> Self {
             let order = to_register(std::array::from_fn(|lane| lane as u64 ^ bits));
@@ -153,15 +164,23 @@ impl Field {
             Self([_mm512_setzero_si512(); 5]).sub(self)
         }
 
+        /// The high half of a product starts at bit 52, so it counts twice in the next column.
         pub fn mul(self, other: Self) -> Self {
-            let [mut low, mut high] = [[_mm512_setzero_si512(); 10]; 2];
+            let mut columns = [_mm512_setzero_si512(); 10];
             for i in 0..5 {
                 for j in 0..5 {
-                    low[i + j] = _mm512_madd52lo_epu64(low[i + j], self.0[i], other.0[j]);
-                    high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], self.0[i], other.0[j]);
+                    columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], self.0[i], other.0[j]);
                 }
             }
-            Self::reduce(low, high)
+            for column in &mut columns {
+                *column = _mm512_slli_epi64::<1>(*column);
+            }
+            for i in 0..5 {
+                for j in 0..5 {
+                    columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], self.0[i], other.0[j]);
+                }
+            }
+            Self::reduce(columns)
         }
 
         pub fn square(self) -> Self {
@@ -181,18 +200,17 @@ impl Field {
                 low[2 * i] = _mm512_madd52lo_epu64(low[2 * i], a[i], a[i]);
                 high[2 * i + 1] = _mm512_madd52hi_epu64(high[2 * i + 1], a[i], a[i]);
             }
-            Self::reduce(low, high)
-        }
-
-        /// The high half of a product starts at bit 52, so it counts twice in the next limb. Each
-        /// limb of the product is then below 2^56, and 2^255 is 19.
-        fn reduce(mut low: [__m512i; 10], high: [__m512i; 10]) -> Self {
             for i in 0..10 {
                 low[i] = _mm512_add_epi64(low[i], _mm512_slli_epi64::<1>(high[i]));
             }
+            Self::reduce(low)
+        }
+
+        /// Takes columns below 2^56. 2^255 is 19.
+        fn reduce(columns: [__m512i; 10]) -> Self {
             let mut folded = [_mm512_setzero_si512(); 5];
             for i in 0..5 {
-                folded[i] = _mm512_add_epi64(low[i], times_19(low[i + 5]));
+                folded[i] = _mm512_add_epi64(columns[i], times_19(columns[i + 5]));
             }
             Self::carry(folded)
         }

@@ -1,4 +1,4 @@
-//! What the field of P-256 is made of: eight integers, in five limbs of 52 bits.
+//! What the field of P-256 is made of: limbs of eight integers.
 
 pub(super) use super::{from_register as to_lanes, to_register as from_lanes};
 use std::arch::x86_64::*;
@@ -9,8 +9,8 @@ pub use std::arch::x86_64::{
 };
 
 pub const WIDTH: usize = 8;
-pub const COUNT: usize = 5;
-pub const BITS: usize = 52;
+/// What [`add_product`] adds to either column besides the product.
+pub const BIASES: [u64; 2] = [0; 2];
 
 /// One limb of 64 integers.
 pub type Row = [Limb; 8];
@@ -31,13 +31,17 @@ vectorized! {
         by_bit(32, by_bit(16, of_16(0), of_16(2)), by_bit(16, of_16(4), of_16(6)))
     }
 
-    /// Adds the low half of a product.
-    pub fn add_low(sum: Limb, a: Limb, b: Limb) -> Limb {
+    /// Takes factors below 2^32 and 2^20.
+    pub fn add_short_product(sum: Limb, a: Limb, b: Limb) -> Limb {
         _mm512_madd52lo_epu64(sum, a, b)
     }
 
-    /// Adds the high half, which belongs into the next column.
-    pub fn add_high(sum: Limb, a: Limb, b: Limb) -> Limb {
-        _mm512_madd52hi_epu64(sum, a, b)
+    pub fn factor(limb: Limb) -> Limb {
+        limb
+    }
+
+    /// Adds the halves of a product to two columns.
+    pub fn add_product([low, high]: [Limb; 2], a: Limb, b: Limb) -> [Limb; 2] {
+        [_mm512_madd52lo_epu64(low, a, b), _mm512_madd52hi_epu64(high, a, b)]
     }
 }

@@ -5,7 +5,7 @@
 //! whole, and a permutation of registers picks the entry. The formulas are complete, so adding the
 //! neutral point is no special case. The caller cleans the stack.
 
-use super::{digits::Digits, field::Field, point::Point};
+use super::{digits::Digits, field::Choices, point::Point};
 use crate::LANES;
 
 /// A digit is made of five bits that lie four apart.
@@ -20,7 +20,7 @@ const SETS: usize = (1 << TEETH) / LANES;
 pub type Scalars = [[u8; 32]; LANES];
 
 /// Y + X, Y - X and 2dT of each row's entries. Bit j of a digit in row i counts 2^(20 i + 4 j) times the point.
-pub struct Comb(Vec<[[Field; SETS]; 3]>);
+pub struct Comb(Vec<[Choices; 3]>);
 
 impl Comb {
     vectorized! {
@@ -39,7 +39,7 @@ impl Comb {
             Point::normalize(&mut sets);
             let row = |sets: &[Point; SETS]| {
                 let addends = sets.each_ref().map(|set| set.affine_addend());
-                [0, 1, 2].map(|part| addends.each_ref().map(|it| it[part]))
+                [0, 1, 2].map(|part| Choices::new(addends.each_ref().map(|it| it[part])))
             };
             Self(sets.as_chunks().0.iter().map(row).collect())
         }
@@ -71,7 +71,7 @@ impl Comb {
         fn add_digits(&self, sum: &mut Point, digits: &Digits, shifts: [u32; LANES]) {
             for (row, parts) in self.0.iter().enumerate() {
                 let indices = digits.at(row * TEETH * PASSES, shifts);
-                sum.add_affine(&[Field::pick(&parts[0], indices), Field::pick(&parts[1], indices), Field::pick(&parts[2], indices)]);
+                sum.add_affine(&[parts[0].pick(indices), parts[1].pick(indices), parts[2].pick(indices)]);
             }
         }
     }

@@ -164,7 +164,9 @@ impl Points {
 
     pub fn are_of_small_order(&self) -> bool {
         // SAFETY: see the top of this file.
-        self.groups.iter().all(|group| unsafe { group.small_order_lanes() } == u8::MAX)
+        self.groups.iter().all(|group| unsafe {
+            group.neutral_lanes() == u8::MAX || group.small_order_lanes() == u8::MAX
+        })
     }
 
     pub fn weighted_sums(&self, weights: &[u128]) -> Self {

@@ -182,9 +182,12 @@ impl Point {
             Self { x: self.x.neg(), t: self.t.neg(), ..*self }
         }
 
+        pub fn neutral_lanes(&self) -> u8 {
+            self.x.zero_lanes() & self.y.sub(self.z).zero_lanes()
+        }
+
         pub fn small_order_lanes(mut self) -> u8 {
-            let Self { x, y, z, .. } = *self.double(3);
-            x.zero_lanes() & y.sub(z).zero_lanes()
+            self.double(3).neutral_lanes()
         }
 
         /// Exchanges the lanes whose numbers differ in just these bits.
@@ -198,6 +201,14 @@ impl Point {
             let Self { x, y, z, t } = Self::neutral();
             let keep = |field: Field, neutral| field.blend(u8::MAX.unbounded_shl(count as u32), neutral);
             Self { x: keep(self.x, x), y: keep(self.y, y), z: keep(self.z, z), t: keep(self.t, t) }
+        }
+
+        /// The sum of all lanes, in each of them.
+        pub fn sum_of_lanes(mut self) -> Self {
+            for bit in [1, 2, 4] {
+                self.add(&self.swap_lanes(bit));
+            }
+            self
         }
 
         /// The sum that `plan` makes of the `terms`. It keeps their multiples in `table`.

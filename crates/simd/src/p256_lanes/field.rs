@@ -1,12 +1,15 @@
 //! Integers modulo p = 2^256 - 2^224 + 2^192 + 2^96 - 1, one in each lane.
 //!
-//! They are in Montgomery's form: x is kept as x R, for R = 2^(BITS COUNT), which is at least 2^260.
+//! They are in Montgomery's form: x is kept as x R, for R = 2^260.
 //! Each limb is below 2^BITS, and the whole below 1.25 times 2^256. A product of two such integers,
 //! divided by R, is below 0.1 times 2^256, and its reduction adds less than p.
 //!
 //! Only [`Field::from_bytes`] has a branch or an address that depends on a value.
 
 use super::{comb::ENTRIES, limbs::*};
+
+const COUNT: usize = 5;
+const BITS: usize = 52;
 
 /// One integer, with the least limb first.
 type Integer = [u64; COUNT];
@@ -28,6 +31,21 @@ const OFFSET: Integer = {
         at += 1;
     }
     limbs
+};
+/// The limbs of p + 1 that are not zero.
+const REDUCING: [usize; 3] = [1, 3, 4];
+/// What the columns of a product begin with. It takes off the [`BIASES`], and moves so much down into
+/// each lower column that low halves with signs take none below zero.
+const CORRECTIONS: [u64; 2 * COUNT] = {
+    let (mut columns, mut term) = ([(8 << BITS) - 8_u64; 2 * COUNT], 0);
+    (columns[0], columns[2 * COUNT - 1]) = (8 << BITS, 8_u64.wrapping_neg());
+    while term < COUNT * (COUNT + REDUCING.len()) {
+        let row = term / COUNT;
+        let low = term % COUNT + if row < COUNT { row } else { REDUCING[row - COUNT] };
+        columns[low] = columns[low].wrapping_sub(BIASES[0]);
+        (columns[low + 1], term) = (columns[low + 1].wrapping_sub(BIASES[1]), term + 1);
+    }
+    columns
 };
 /// 2^512 modulo p.
 const TWO_TO_512: Words = [3, 0xffff_fffb_ffff_ffff, 0xffff_ffff_ffff_fffe, 0x4_ffff_fffd];
@@ -189,24 +207,25 @@ impl Field {
 
         /// Each step adds m p for the lowest limb m, which clears that limb, since p ends in ones.
         pub fn mul(&self, other: &Self) -> Self {
-            let (mut columns, own) = ([splat(0); COUNT], &self.0);
-            for &factor in &other.0 {
-                let first = add_low(columns[0], own[0], factor);
-                let lowest = and(first, splat(MASK));
-                for at in 0..COUNT {
-                    let mut sum = if at < TOP { add_low(columns[at + 1], own[at + 1], factor) } else { splat(0) };
-                    sum = add_high(sum, own[at], factor);
-                    if at < TOP && P_PLUS_ONE[at + 1] != 0 {
-                        sum = add_low(sum, lowest, splat(P_PLUS_ONE[at + 1]));
-                    }
-                    if P_PLUS_ONE[at] != 0 {
-                        sum = add_high(sum, lowest, splat(P_PLUS_ONE[at]));
-                    }
-                    columns[at] = sum;
-                }
-                columns[0] = add(columns[0], overflow(first));
+            let (mut columns, mut factors) = ([splat(0); 2 * COUNT], [[factor(splat(0)); 2]; COUNT]);
+            for (at, column) in columns.iter_mut().enumerate() {
+                *column = splat(CORRECTIONS[at]);
             }
-            Self::carry(columns)
+            for (at, pair) in factors.iter_mut().enumerate() {
+                *pair = [factor(self.0[at]), factor(other.0[at])];
+            }
+            for i in 0..COUNT {
+                for j in 0..COUNT {
+                    [columns[i + j], columns[i + j + 1]] = add_product([columns[i + j], columns[i + j + 1]], factors[i][0], factors[j][1]);
+                }
+                let lowest = factor(and(columns[i], splat(MASK)));
+                columns[i + 1] = add(columns[i + 1], overflow(columns[i]));
+                for j in REDUCING {
+                    [columns[i + j], columns[i + j + 1]] = add_product([columns[i + j], columns[i + j + 1]], lowest, factor(splat(P_PLUS_ONE[j])));
+                }
+            }
+            let [_, _, _, _, _, high @ ..] = columns;
+            Self::carry(high)
         }
 
         /// The power p - 2, which is zero for zero.

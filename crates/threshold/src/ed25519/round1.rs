@@ -10,7 +10,7 @@ use crate::sign::{Committed, Decoder, FirstRound, Peers, Row, Scheme};
 use crate::{Group, Share};
 
 /// Without AVX-512, dalek signs a shorter batch faster.
-const MIN_FOR_AVX2: usize = 4;
+const MIN_FOR_AVX2: usize = 2;
 
 impl Scheme for Ed25519 {
     type FirstRound = Nonces;

@@ -9,6 +9,7 @@
 //! the earlier ones. There are thus at most f probes, and at most f+1 passes over the batch.
 
 use p256::Scalar;
+use p256::elliptic_curve::bigint::{U64, U256, U512};
 use p256::elliptic_curve::{ff::BatchInvert, scalar::IsHigh};
 
 use super::equation::{Claim, Equation};
@@ -59,7 +60,9 @@ impl Combiner {
     ) -> Option<Vec<Claim>> {
         let terms = at_zero(self.group, quorum, &self.rows);
         let open = |position: usize| {
-            [0, 1].map(|half| terms.iter().map(|(factor, row)| row[position][half] * factor).sum())
+            [0, 1].map(|half| {
+                small_sum(terms.iter().map(|(factor, row)| (*factor, &row[position][half])))
+            })
         };
         let opened: Vec<[Scalar; 2]> = positions.clone().map(open).collect();
         let mut products = Vec::from_iter(opened.iter().map(|[w, u]| w * u));
@@ -92,8 +95,7 @@ impl Combiner {
         };
         let folded: Vec<(u8, Scalar)> = self.rows.iter().map(fold).collect();
         let is_right = |quorum: &Vec<u8>| {
-            let terms = at_zero(self.group, quorum, &folded).into_iter();
-            terms.map(|(factor, value)| factor * value).sum::<Scalar>() == Scalar::ZERO
+            small_sum(at_zero(self.group, quorum, &folded).into_iter()) == Scalar::ZERO
         };
         let others = Vec::from_iter(self.peers());
         let right = quorums(self.group, self.me, &others).filter(is_right);
@@ -145,12 +147,22 @@ fn decode(row: &Row) -> Option<Answers> {
     row.as_chunks().0.iter().map(pair).collect()
 }
 
+/// The sum of public scalars, each times a factor. They are added as integers, and reduced once.
+fn small_sum<'a>(terms: impl Iterator<Item = (i64, &'a Scalar)>) -> Scalar {
+    let mut sum = U512::ZERO;
+    for (factor, value) in terms {
+        let value = U256::from(if factor < 0 { -value } else { *value }).resize();
+        sum = sum.wrapping_add(&U512::wrapping_mul(&value, &U64::from(factor.unsigned_abs())));
+    }
+    P256::reduce(&sum.to_be_bytes().into())
+}
+
 /// The quorum's values, each with its weight in a fixed multiple of the value at zero.
-fn at_zero<'a, T>(group: Group, quorum: &[u8], values: &'a [(u8, T)]) -> Vec<(Scalar, &'a T)> {
+fn at_zero<'a, T>(group: Group, quorum: &[u8], values: &'a [(u8, T)]) -> Vec<(i64, &'a T)> {
     let factors = poly::lagrange(group, quorum, 0);
     let term = |(site, value): &'a (u8, T)| {
         let place = quorum.iter().position(|member| member == site)?;
-        Some((poly::scalar::<P256>(factors[place]), value))
+        Some((factors[place], value))
     };
     values.iter().filter_map(term).collect()
 }

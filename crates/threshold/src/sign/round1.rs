@@ -7,7 +7,7 @@
 //! for one more row, so a batch has at most 2f+1 searches, whatever its size.
 
 use super::{Peers, Row, quorums};
-use crate::poly::{Cleared, Parity};
+use crate::poly::{self, Cleared, Parity};
 use crate::{Group, curve::Curve};
 
 pub struct Decoder<C: Curve> {
@@ -104,10 +104,11 @@ impl<C: Curve> Decoder<C> {
         Some(std::mem::replace(&mut self.accepted, ByPosition::new()))
     }
 
-    /// The rows of the first quorum that a search would try.
+    /// The rows of the first quorum that a search would try. Ours comes first.
     pub fn first_quorum(&self, peers: &Peers) -> Option<Vec<(u8, &Row)>> {
         let candidates = peers.rank(self.rows.iter().map(|(from, _)| *from));
         let sites = quorums(self.group, self.me, &candidates).next()?;
+        let sites = poly::in_cheapest_order(self.group, &sites);
         sites.into_iter().map(|site| Some((site, self.row(site)?))).collect()
     }
 
