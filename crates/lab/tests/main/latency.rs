@@ -593,10 +593,14 @@ fn leaders_with_one_of_two_registrars_keys_do_not_starve_it_while_they_serve_the
 fn known_bug_54_two_chairs_with_a_registrars_key_break_the_two_seconds_between_continents() {
     let trial = Trial { victims_key: true, registrars: Some(2), ..Trial::default() };
     let trial = Trial { updates: 40, seconds: 6, ..trial };
-    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
-    let figures = sim::measure(1, map, trial, "2=stuff 1=stuff".parse().unwrap()).figures;
-    assert_eq!(figures.unsaved, 0);
-    assert!(figures.saved_max_ms <= 2_000, "updates are late: {figures:?}");
+    // About two runs in three show it.
+    for seed in 1..=8 {
+        let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+        let plan = "2=stuff 1=stuff".parse().unwrap();
+        let figures = sim::measure(seed, map, trial.clone(), plan).figures;
+        assert_eq!(figures.unsaved, 0);
+        assert!(figures.saved_max_ms <= 2_000, "updates are late: {figures:?}");
+    }
 }
 
 /// No replica gossips these updates, and each holds a chair only to what it has passed on to it.
