@@ -148,6 +148,7 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 
 - [signature-scheme](signature-scheme.md): deterministic two-round Schnorr against FROST, ROAST and RSA.
 - [signing-cost](signing-cost.md): a site's nonces and their points in lanes, how they are checked, and the test of constant time.
+- [signing-without-waste](signing-without-waste.md): points without square roots, a checksum for a site's own, P-256 nonces in lanes, and doubles for AVX2.
 - [threshold-p256](threshold-p256.md): ECDSA from the same seeds, its bounded search, and what each of its rules prevents.
 - [p256-speed](p256-speed.md): its public arithmetic in SIMD lanes, and the size of blocks under costlier keys.
 - [zone-keys](zone-keys.md): rolling the key that signs the zone, while the one that signs the seals stays.

@@ -1,5 +1,7 @@
 # Cheaper threshold signatures
 
+[Later work](signing-without-waste.md) has replaced the second product for each nonce, the comb and the field for AVX2.
+
 ## The problem
 
 In a profile of 9c93cd50 at 2,500 updates a second, threshold signing was the largest stage, at 21% of a replica's CPU. It is also most of the first signing.
