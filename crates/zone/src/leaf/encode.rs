@@ -122,3 +122,37 @@ pub(super) fn put_signature(out: &mut Vec<u8>, signature: Option<&Signatures>) {
         None => out.put_u8(0),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Leaf, Record, draft::node_with};
+
+    #[test]
+    fn a_delegation_has_the_same_leaf_from_borrowed_records_as_from_a_node() {
+        let name = |text: &str| text.parse::<crate::Name>().unwrap();
+        let record = |owner: &str, rtype, ttl, rdata: &[u8]| Record {
+            name: name(owner),
+            rtype,
+            ttl,
+            rdata: rdata.to_vec().into(),
+        };
+        for (hosts, is_large) in [(0, false), (12, false), (600, true)] {
+            let mut records = vec![
+                record("d.x.", Rtype::NS, 60, name("h7.d.x.").as_slice()),
+                record("d.x.", Rtype::NS, 30, name("a.y.").as_slice()),
+                record("d.x.", Rtype::DS, 60, &[1; 36]),
+            ];
+            // By their bytes these names have another order than in DNS.
+            for host in (0..hosts).flat_map(|k| [format!("h{k}.d.x."), format!("z.h{k}.d.x.")]) {
+                records.extend([1, 2].map(|k| record(&host, Rtype::A, k.into(), &[k; 4])));
+                records.push(record(&host, Rtype::AAAA, 60, &[1; 16]));
+            }
+            let mut views = Vec::from_iter(records.iter().map(Record::view));
+            views.sort_by_key(RecordView::key);
+            let leaf = delegation(name("d.x.").as_slice(), Owner(3), &views);
+            assert_eq!(Leaf::is_large(&leaf), is_large);
+            assert_eq!(leaf, node_with(name("d.x."), Owner(3), records).to_vec());
+        }
+    }
+}
