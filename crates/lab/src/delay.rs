@@ -11,7 +11,10 @@
 //! when it is healed, unless an end has given up.
 
 use anyhow::{Context, Result};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::{
+    poll::{PollFd, PollFlags, PollTimeout, poll},
+    sys::socket::{setsockopt, sockopt::IpBindAddressNoPort},
+};
 use septet_ledger::Site;
 use std::{
     cell::RefCell,
@@ -132,6 +135,8 @@ fn deliver(mut chunks: mpsc::UnboundedReceiver<Chunk>) {
 async fn link(mut dialer: TcpStream, to: SocketAddr, path: Path, line: Line) -> io::Result<()> {
     // From an address of the site that dialed, since transfer ports give each address a share.
     let socket = TcpSocket::new_v4()?;
+    // `bind` would seek a port that no connection to any site has, and thousands of registrars use those up.
+    setsockopt(&socket, IpBindAddressNoPort, &true)?;
     socket.bind(([127, 0, 2, path.link.0], 0).into())?;
     let mut dialed = socket.connect(to).await?;
     dialer.set_nodelay(true)?;
