@@ -177,6 +177,7 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 - [mass-changes](mass-changes.md): what counts as a redirection, why the default only raises an alert, and why updates are not ordered near the limit.
 - [registrars-in-a-backup](registrars-in-a-backup.md): a third file, its proof, and roles in the genesis.
 - [block-cost](block-cost.md): fewer flushes, packets and wake-ups for each block.
+- [timetable](timetable.md): messages that wait for as long as they would be early, and fewer wake-ups and flushes between far sites.
 - [client-threads](client-threads.md): one napping thread for all connections, and a table for each registrar's key.
 - [memory-for-updates](memory-for-updates.md): outcomes over ten minutes at 10,000 a second, and their default quota.
 - [execution-cost](execution-cost.md): from a notarized block to a sealed version in half the time.
@@ -885,6 +886,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2061](bug-2061-images-from-before-the-first-start.md): images from before the first start began the cluster again.
 - [Bug 2062](bug-2062-room-and-roster-after-a-pause.md): after a pause, a site told an old room in a quota, and trusts its roster for too long.
 - [Bug 2063](bug-2063-mirror-whose-date-is-held-back.md): a thief could keep a mirror by holding its date back.
+- [Bug 2085](bug-2085-candidate-gives-up-before-it-asks.md): a candidate refused queries for lack of a lease that it had not yet asked for.
 - [Bug 2035](bug-2035-follow-agrees-with-a-stale-copy.md): `follow` agreed with its own stale copy, and then undid a release or a takedown.
 - [Bug 2036](bug-2036-retire-key-credits-a-stray-banner.md): `retire-key` credited a reply to the server of an earlier banner.
 - [Bug 2070](bug-2070-a-batch-passes-the-share.md): a whole batch got past a registrar's share in an overload.

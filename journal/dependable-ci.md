@@ -28,4 +28,4 @@ The other two still fail, and each has a test named `known_bug_h35_...`:
 
 - With 983000986, updates wait 7 s after a long outage. Disks had failed at three of four sites, whose replicas come back one after another.
 - With 983000891, an update waits 10 s beside a sound quorum. All clocks had been 26 hours behind for half a second, and one of four sites plays `false-time`. The honest chair draws complaints every 5 s.
-  We first took this seed for mended, from one run of another build.
+  We first took this seed for mended, from one run of another build. After [a change of timing](timetable.md) it showed with 23 and 24 ms between the sites, and not with 22 or 25 to 28, so its test now tries sixteen delays.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`wire`] | the messages on links and on transfer ports |
 //! | [`timing`] | every timeout, derived from the delays between the sites |
+//! | [`timetable`] | how long a message can wait for another, and share its packet |
 //! | [`pacemaker`] | when a replica quits a leader's term |
 //! | [`leases`] | the read leases, which let a site answer queries without asking its peers |
 //! | [`outage`] | the pledges, which decide what a site may serve when no site has a lease |
@@ -23,6 +24,7 @@ pub mod publication;
 pub mod rejoin;
 mod round_trips;
 mod served;
+pub mod timetable;
 pub mod timing;
 pub mod wire;
 

@@ -354,6 +354,7 @@ impl<E: Runtime> Store<E> {
         stored: &runtime::Writer<Option<Arc<Version>>>,
         mut queue: mpsc::Receiver<ToStore>,
     ) -> anyhow::Result<()> {
+        let mut stored_at = self.ctx.current();
         loop {
             let glance = self.next_glance(stored.get().as_deref());
             let is_held_back = stored.get().is_some_and(|it| self.holds_signing_back(&it));
@@ -387,6 +388,11 @@ impl<E: Runtime> Store<E> {
                     }
                 },
                 _ = received => {
+                    if let Some(before) = stored.get().filter(|_| node.timing.is_far()) {
+                        let until = stored_at + node.timing.delay / 2;
+                        self.gather(&before, until, &mut queue, &mut batch).await;
+                    }
+                    stored_at = self.ctx.current();
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
                     let heights: Vec<_> = batch.iter().map(|next| next.version.height()).collect();
                     let closings = self.closings_in(&batch);
@@ -407,6 +413,36 @@ impl<E: Runtime> Store<E> {
                     self.segments_if_due(node, stored.reader());
                     stored.get().inspect(|newest| self.image_if_due(newest, &node.problems));
                 },
+            }
+        }
+    }
+
+    /// Lets the versions that come `until` that time share the flushes of `batch`. Between far sites a
+    /// seal takes several times as long. Proofs of changed names wait for the store. So do handovers,
+    /// transfers, and the denials that guards give, so a new serial or new affairs are stored at once.
+    async fn gather(
+        &self,
+        before: &Version,
+        until: SystemTime,
+        queue: &mut mpsc::Receiver<ToStore>,
+        batch: &mut Vec<ToStore>,
+    ) {
+        let can_wait = |ToStore { version, step }: &ToStore| {
+            step.is_some()
+                && before.seal().claim.whole
+                && version.seal().claim.serial == before.seal().claim.serial
+                && version.state().affairs.is_same(&before.state().affairs)
+        };
+        while self.ctx.current() < until
+            && batch.len() < MAX_QUEUED_VERSIONS
+            && batch.iter().all(can_wait)
+        {
+            select! {
+                next = queue.recv() => match next {
+                    Some(next) => batch.push(next),
+                    None => return,
+                },
+                _ = self.ctx.sleep_until(until) => return,
             }
         }
     }

@@ -170,9 +170,10 @@ impl Poller {
             let hurries =
                 !signs && ctx.current() < hurry_until && transfers.chain.sealed.height() > before;
             if !is_best && !hurries {
+                let node = transfers.node.clone();
                 commonware_macros::select! {
                     _ = self.pause(ctx) => {},
-                    _ = transfers.chain.head.until(|it| transfers.node.is_in(&it.affairs.roster) != is_in_force) => {},
+                    _ = transfers.chain.head.once(move |it| node.is_in(&it.affairs.roster) != is_in_force) => {},
                     // That version is as old as the fetch was long, and its epoch may have ended.
                     _ = self.fetches.until(|now| *now != fetches) => {
                         source = Source::new(ctx.child("source"), transfers.clone(), site);

@@ -33,7 +33,7 @@ impl Bystanders {
         Self(leaders.into_iter().fold(0, |bits, site| bits | 1 << (site % 64)))
     }
 
-    pub(super) fn have(self, site: Site) -> bool {
+    pub(crate) fn have(self, site: Site) -> bool {
         self.0 & 1 << (site % 64) == 0
     }
 

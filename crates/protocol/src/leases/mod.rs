@@ -61,6 +61,7 @@ use partition::PartitionDetector;
 use probation::Probation;
 use septet_ledger::Site;
 use septet_zone::trie::Hash;
+use smallvec::SmallVec;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -69,6 +70,9 @@ use sublease::Subleases;
 
 /// News that no version waits for goes with the next block's, if that comes within this time.
 const MAX_NEWS_DELAY: Duration = Duration::from_millis(15);
+
+/// Has room for an entry for each site.
+type Few<T> = SmallVec<[T; 12]>;
 
 /// One replica's side of the protocol: it is both holder and grantor.
 pub struct Leases {
@@ -505,6 +509,11 @@ impl Leases {
     /// Takes a peer's message.
     pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
         if !self.peers.contains_key(&from.identity) {
+            // A candidate has links only once its ticket is logged, and asks soon afterwards.
+            let is_first = self.peers.keys().all(|it| *it == self.me.identity);
+            if is_first && from != self.me && !self.is_asking && !self.partition.is_cut_off() {
+                self.partition = PartitionDetector::new(&self.timing);
+            }
             // Rule: a site does not shed its lateness with its identity.
             let others = self.peers.values().filter(|other| other.site == from.site);
             let lateness = others.map(|other| other.lateness).max().unwrap_or_default();
@@ -612,11 +621,13 @@ impl Leases {
     /// one of its round too, unless their holder is named here or has fenced that.
     fn conditional_release(&self, now: Duration) -> Option<ConditionalRelease> {
         let (height, round) = (self.releasable(), self.releasable_round());
-        let of_peer = |(identity, peer): (&Identity, &PeerState)| {
-            let runs = peer.given.runs_below(height, round);
-            runs.map(|run| (*identity, run)).collect::<BTreeSet<_>>()
-        };
-        let holders: Vec<_> = self.peers.iter().flat_map(of_peer).collect();
+        let mut holders = Vec::with_capacity(self.peers.len());
+        for (identity, peer) in &self.peers {
+            let mut runs = Few::from_iter(peer.given.runs_below(height, round));
+            runs.sort_unstable();
+            runs.dedup();
+            holders.extend(runs.into_iter().map(|run| (*identity, run)));
+        }
         let is_of_use = holders.len() <= ConditionalRelease::MAX_HOLDERS
             && (!holders.is_empty() || round != Round::default());
         (is_of_use && self.may_release(now)).then_some(ConditionalRelease {
@@ -630,16 +641,18 @@ impl Leases {
     fn apply_conditional_releases(&mut self) {
         let with_round =
             |height: Heights, round| height.higher(Heights::both(self.early.height_of(round)));
-        let fenced_by = |(identity, run): &(Identity, Run)| {
-            let holder = self.peers.get(identity).filter(|holder| holder.report.0 == *run);
-            holder.map_or_else(Heights::default, |it| {
-                with_round(it.report.1, it.round.max(self.early.proven(run, &it.acceptances)))
-            })
+        let reports = Few::from_iter(self.peers.iter().map(|(identity, it)| {
+            let (run, fenced) = it.report;
+            let round = it.round.max(self.early.proven(&run, &it.acceptances));
+            ((*identity, run), with_round(fenced, round))
+        }));
+        let fenced_by = |holder: &(Identity, Run)| {
+            reports.iter().find(|it| it.0 == *holder).map_or_else(Heights::default, |it| it.1)
         };
         let met = |it: &ConditionalRelease| {
             it.holders.iter().map(fenced_by).fold(with_round(it.height, it.round), Heights::lower)
         };
-        let heights: Vec<_> =
+        let heights: Few<_> =
             self.peers.values().map(|it| it.conditional.as_ref().map(met)).collect();
         for (peer, height) in self.peers.values_mut().zip(heights) {
             peer.released = peer.released.higher(height.unwrap_or_default());
@@ -669,14 +682,17 @@ impl Leases {
 
     /// Rule: a quorum counts sites, never incarnations.
     fn count_releases(&mut self) {
-        let mut by_site = BTreeMap::new();
+        let mut by_site = Few::<(Site, Heights)>::new();
         for (identity, peer) in &self.peers {
             let limit = self.in_force_until.get(identity).copied().unwrap_or(0);
-            let most = by_site.entry(peer.site).or_default();
-            *most = peer.released.lower(Heights::both(limit)).higher(*most);
+            let released = peer.released.lower(Heights::both(limit));
+            match by_site.iter_mut().find(|it| it.0 == peer.site) {
+                Some((_, most)) => *most = released.higher(*most),
+                None => by_site.push((peer.site, released)),
+            }
         }
         self.agreed =
-            self.agreed.higher(Heights::kth_greatest(by_site.values().copied(), self.quorum));
+            self.agreed.higher(Heights::kth_greatest(by_site.iter().map(|it| it.1), self.quorum));
     }
 
     /// Rule: a holder counts only grants from the roster of its newest fence, which has one
@@ -727,7 +743,7 @@ impl Leases {
     /// What it must fence before it can use the latest grants of a quorum, or end an early fence.
     pub fn needed_fence(&self, now: Duration) -> u64 {
         let since = now.saturating_sub(self.timing.longest_lease());
-        let mut floors: Vec<_> = self.grantors().filter_map(|it| it.floor_since(since)).collect();
+        let mut floors: Few<_> = self.grantors().filter_map(|it| it.floor_since(since)).collect();
         floors.sort_unstable();
         let floor = floors.into_iter().take(self.quorum).next_back().unwrap_or(0);
         floor.max(self.early.awaited_fence())
@@ -809,6 +825,11 @@ impl Leases {
         in_force.filter(|peer| peer.site != self.me.site).map(|peer| (peer.site, peer.late))
     }
 
+    /// Whether it has released its newest fence's version before that was final.
+    pub fn has_released_early(&self) -> bool {
+        self.deferred.is_empty() && self.early.released().height >= self.fence.height
+    }
+
     /// What a quorum has released.
     pub fn agreed(&self) -> Heights {
         self.agreed
@@ -872,7 +893,7 @@ impl Leases {
 }
 
 fn kth_greatest<T: Ord + Default>(values: impl Iterator<Item = T>, k: usize) -> T {
-    let mut values: Vec<T> = values.collect();
+    let mut values: Few<T> = values.collect();
     values.sort_unstable();
     values.into_iter().nth_back(k - 1).unwrap_or_default()
 }

@@ -375,6 +375,21 @@ impl Publication {
         self.leases.agreed().records.min(self.leases.agreed().nsec3)
     }
 
+    /// Whether versions are on their way between far sites, and it has a lease until well after `time`.
+    /// Only what those versions wait for then needs a step before that time.
+    pub fn can_dawdle(&self, time: Duration) -> bool {
+        let (view, timing) = (&self.view, self.leases.timing());
+        timing.is_far()
+            && view.newest().is_some_and(|it| it.height() < view.fenced)
+            && time + timing.slack / 2 <= view.granted_until
+            && !view.offers_sublease
+    }
+
+    /// Whether a version is signed, and lacks only the peers' word to be published or acknowledged.
+    pub fn awaits_release(&self) -> bool {
+        !(self.unsealed.is_empty() && self.stored.is_empty() && self.unacknowledged.is_empty())
+    }
+
     /// When a step is due although no event has come.
     pub fn next_step_at(&self, now: Duration) -> Option<Duration> {
         let own = [Some(self.view.granted_until), self.queue.tick_due_at];

@@ -28,6 +28,10 @@ impl UnsealedVersions {
         self.waiting.push_back(version);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// A sealed version has been published.
     pub fn supersede(&mut self, height: u64, epoch: u64) {
         self.waiting.retain(|version| version.claim.height > height);

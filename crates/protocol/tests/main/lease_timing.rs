@@ -366,3 +366,23 @@ fn a_lease_dates_from_the_older_ask_that_either_machine_of_a_moving_site_has_ans
         assert_eq!((holder.lease_since(), holder.lease_until()), (START, later + 80 * MS));
     }
 }
+
+/// Bug 2085. It serves its site's queries if its predecessor is unfit.
+#[test]
+fn a_candidate_whose_links_are_coming_up_lets_queries_wait_and_one_without_links_does_not() {
+    let timing = Timing::new(&settings()[3]);
+    let renewals = timing.query_wait.div_duration_f64(timing.renewal) as u32;
+    let cut_off_after = |first_heard: Option<u32>| {
+        let mut leases = Leases::new(peer(8), [8; 16], 5, timing, fence(0));
+        (1..).find(|count| {
+            let now = START + *count * timing.renewal;
+            if first_heard.is_some_and(|first| first <= *count) {
+                leases.receive(peer(2), Message::default(), now);
+            }
+            leases.renew([], now);
+            leases.settle(now);
+            leases.is_cut_off()
+        })
+    };
+    assert_eq!([None, Some(20)].map(cut_off_after), [Some(renewals + 2), Some(renewals + 21)]);
+}

@@ -3,7 +3,9 @@
 use super::{
     Blocks, Consensus, Leaders, Likely, PeerHealth,
     batches::{Batches, Window},
+    copies::{Copies, Kind},
     outline,
+    punctuality::Punctuality,
     resend::OpenVotes,
     timer::ViewTimer,
     votes::Votes,
@@ -30,13 +32,14 @@ use commonware_utils::sync::Mutex;
 use rand::RngExt as _;
 use septet_follower::{
     Chain, Node,
-    runtime::{Runtime, now_ms},
+    runtime::{Runtime, Watched, now_ms},
 };
 use septet_ledger::{Block, Flaw};
 use septet_protocol::{
-    encode,
-    leases::Ballot,
+    Identity, encode,
+    leases::{Ballot, Bystanders},
     pacemaker::{Event, Obstacle, limits},
+    timetable::Timetable,
 };
 use septet_zone::trie::Hash;
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
@@ -47,6 +50,9 @@ use tokio::sync::oneshot;
 const MAX_UNSEALED_BLOCKS: u64 = 256;
 
 type View = Context<Digest, PublicKey>;
+
+/// With the height of the table of delays, and the first view of the term, that it is for.
+type LastTimetable = ((u64, u64), Option<Arc<Timetable>>);
 
 /// One epoch's voter. Simplex holds several clones.
 pub struct Voter<E>(Arc<Inner<E>>);
@@ -66,8 +72,11 @@ struct Inner<E> {
     health: Arc<PeerHealth>,
     timer: Arc<ViewTimer>,
     votes: Mutex<Votes>,
+    punctuality: Watched<Punctuality>,
+    timetable: Mutex<LastTimetable>,
     window: Mutex<Window>,
     open_votes: Arc<OpenVotes>,
+    copies: Arc<Copies>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -84,6 +93,7 @@ impl<E: Runtime> Voter<E> {
         timer: &Arc<ViewTimer>,
         open_votes: &Arc<OpenVotes>,
     ) -> Self {
+        consensus.blocks.timetable().set(None);
         Self(Arc::new(Inner {
             ctx,
             node: consensus.node.clone(),
@@ -99,9 +109,16 @@ impl<E: Runtime> Voter<E> {
             health: consensus.health.clone(),
             timer: timer.clone(),
             votes: Mutex::default(),
+            punctuality: Watched::new(Punctuality::unknown(consensus.node.meter.now())),
+            timetable: Mutex::default(),
             window: Mutex::default(),
             open_votes: open_votes.clone(),
+            copies: Arc::default(),
         }))
+    }
+
+    pub fn copies(&self) -> Arc<Copies> {
+        self.0.copies.clone()
     }
 
     /// Works on an answer for as long as Simplex wants it.
@@ -381,6 +398,8 @@ impl<E: Runtime> Inner<E> {
     /// Rule: a chair that has failed and its deputy have no lease until a later chair's block is final.
     /// In a slow cluster they are probably honest, and their queries would wait for nothing.
     fn note_failure(&self, round: Round) {
+        self.punctuality.set(Punctuality::unknown(self.node.meter.now()));
+        self.go_by(None);
         let (view, terms) = (round.view().get(), self.timer.terms);
         let partner = match terms.has_chair(view) {
             true => Some(terms.next_start(view)),
@@ -428,12 +447,71 @@ impl<E: Runtime> Inner<E> {
     ///
     /// A site that is away gets no copies, which it would have to read before anything new. One that
     /// is catching up sends none of blocks that are long final.
+    ///
+    /// A far site's vote comes long after the notarization. If its last ones were punctual, its copy
+    /// waits until that vote is late, or until this replica gives the chair up.
     async fn forward(&self, held: &Held) {
-        self.ctx.sleep(self.node.timing.straggler).await;
+        let (Node { timing, meter, .. }, view) = (&*self.node, held.block.view);
+        let (notarized_at, punctuality) = (meter.now(), self.punctuality.get());
+        let mut sent = BTreeSet::new();
+        if !punctuality.are_all_punctual(notarized_at) || self.timetable_of(view).is_none() {
+            self.ctx.sleep(timing.straggler).await;
+            let has_timetable = self.timetable_of(view).is_some();
+            sent = self.lacking(held);
+            sent.retain(|it| {
+                !has_timetable || self.punctuality.with(|all| all.is_late(it, meter.now()))
+            });
+            self.blocks.forward(held, sent.clone());
+            if !has_timetable {
+                return self.go_by(None);
+            }
+        }
+        let until_last_vote =
+            self.timetable_of(view).map_or(Duration::ZERO, |it| it.until_last_vote);
+        let due_at = notarized_at + until_last_vote + timing.slack / 2;
+        select! {
+            _ = self.ctx.sleep(due_at.saturating_sub(meter.now())) => {},
+            _ = self.punctuality.until(|it| it.has_lapsed_since(&punctuality)) => {},
+        }
+        let late = self.lacking(held);
+        self.blocks.forward(held, &late - &sent);
+        let are_all_punctual = self.punctuality.with(|it| {
+            it.note(late, meter.now());
+            it.are_all_punctual(meter.now())
+        });
+        let is_calm = are_all_punctual && !self.node.peers().any(|it| self.health.is_away(it));
+        self.go_by(self.timetable_of(view).filter(|_| is_calm));
+    }
+
+    /// This site's, if `view` is of the chair whose term it is in.
+    fn timetable_of(&self, view: u64) -> Option<Arc<Timetable>> {
+        let (Node { site, timing, cluster, .. }, terms) = (&*self.node, self.timer.terms);
+        let is_current = terms.start(view) == terms.start(self.timer.view());
+        if !(is_current && terms.has_chair(view)) || self.timer.is_epoch_over() {
+            return None;
+        }
+        let (key, mut last) = ((timing.table_height, terms.start(view)), self.timetable.lock());
+        if last.0 != key {
+            let schedule = self.leaders.schedule();
+            let bystanders = Bystanders::of(view, (&schedule, terms), cluster.faults());
+            *last = (
+                key,
+                Timetable::new(timing, *site, schedule.leader(view), bystanders).map(Arc::new),
+            );
+        }
+        last.1.clone()
+    }
+
+    fn go_by(&self, timetable: Option<Arc<Timetable>>) {
+        self.blocks.timetable().set(timetable);
+    }
+
+    /// The incarnations that are present, and have not voted for a block, unless that is long final.
+    fn lacking(&self, held: &Held) -> BTreeSet<Identity> {
         if self.blocks.finalized_view(held.block.epoch)
             > held.block.view + self.timer.terms.window + 1
         {
-            return;
+            return BTreeSet::new();
         }
         let mut lacking: BTreeSet<_> = self.chain.head.with(|head| {
             let present = head.affairs.incarnations().filter(|it| !self.health.is_away(it.0));
@@ -445,7 +523,7 @@ impl<E: Runtime> Inner<E> {
             }
         }
         lacking.remove(&self.node.identity);
-        self.blocks.forward(held, lacking);
+        lacking
     }
 
     /// Of a block that may be known only as the one that made the newest version.
@@ -515,7 +593,7 @@ impl<E: Runtime> Reporter for Voter<E> {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Inner { blocks, timer, votes, open_votes, .. } = &*self.0;
+        let Inner { blocks, timer, votes, open_votes, copies, .. } = &*self.0;
         match activity {
             Activity::Notarize(vote) => {
                 votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
@@ -538,6 +616,7 @@ impl<E: Runtime> Reporter for Voter<E> {
             }
             Activity::Finalization(finalization) => {
                 let (round, digest) = (finalization.proposal.round, finalization.proposal.payload);
+                copies.note(round, Kind::Finalization);
                 blocks.finalize(round.epoch().get(), round.view().get(), digest.0);
                 if let Some(held) = blocks.get(&digest.0).filter(|_| !timer.is_epoch_over()) {
                     let now = self.0.health.now();
@@ -547,7 +626,10 @@ impl<E: Runtime> Reporter for Voter<E> {
                 timer.step(round.view().get(), Event::Finalized);
                 self.0.finalizations.note(finalization);
             }
-            Activity::Notarization(votes) => self.0.finalizations.note_notarization(votes),
+            Activity::Notarization(votes) => {
+                copies.note(votes.proposal.round, Kind::Notarization);
+                self.0.finalizations.note_notarization(votes);
+            }
             Activity::Certification(votes) => timer.step(votes.view().get(), Event::Certified),
             Activity::Nullification(votes) => {
                 self.0.note_nullified(votes.round());

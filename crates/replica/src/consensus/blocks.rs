@@ -21,6 +21,7 @@ use septet_ledger::{Block, Capacity, Finalized, Progress, Site};
 use septet_protocol::{
     Identity, Peer, encode,
     leases::Ballot,
+    timetable::Timetable,
     wire::{BlockMessage as Message, Outline, Round},
 };
 use septet_zone::trie::Hash;
@@ -203,7 +204,7 @@ impl Blocks {
     /// Keeps a block that this replica is about to vote to finalize.
     pub fn certify(&self, held: &Arc<Held>) {
         self.keep(held);
-        self.shelf.with(|shelf| {
+        self.shelf.update(|shelf| {
             shelf.certified.insert(held.digest);
             shelf.certified_round = shelf.certified_round.max(held.round());
             shelf.last_vote.take_if(|(round, _)| *round <= held.round());
@@ -287,6 +288,11 @@ impl Blocks {
     /// Sends a notarized block to voters that its leader may have left out.
     pub fn forward(&self, held: &Held, to: BTreeSet<Identity>) {
         self.outbox.send_to_each(to, &Message::Block(held.block.clone()));
+    }
+
+    /// See [`Outbox::timetable`].
+    pub fn timetable(&self) -> &Watched<Option<Arc<Timetable>>> {
+        self.outbox.timetable()
     }
 
     pub fn finalize(&self, epoch: u64, view: u64, digest: Hash) {
@@ -376,11 +382,12 @@ impl Blocks {
         mut journal: Journal<impl Runtime>,
     ) -> anyhow::Result<()> {
         loop {
-            let take = |shelf: &mut Shelf| {
-                (!shelf.unwritten.is_empty()).then(|| std::mem::take(&mut shelf.unwritten))
-            };
-            let batch = self.shelf.wait(take).await;
-            if batch.iter().all(|held| outline::is_large_and_far(held, &self.node.timing)) {
+            self.shelf.until(|shelf| !shelf.unwritten.is_empty()).await;
+            let has_gathered = self.gather(&clock).await;
+            let batch = self.shelf.with(|shelf| std::mem::take(&mut shelf.unwritten));
+            if !has_gathered
+                && batch.iter().all(|held| outline::is_large_and_far(held, &self.node.timing))
+            {
                 clock.sleep(outline::VOTE_FIRST).await;
             }
             let records: Vec<_> =
@@ -402,6 +409,20 @@ impl Blocks {
             });
             journal.tend(needless)?;
         }
+    }
+
+    /// Lets later blocks share the flush of the first unwritten one, if a timetable says that this is
+    /// notarized only much later. Returns whether it has waited.
+    async fn gather(&self, clock: &impl Clock) -> bool {
+        let spare = |it: Arc<Timetable>| it.until_notarized.checked_sub(self.node.timing.slack / 2);
+        let Some(spare) = self.timetable().get().and_then(spare) else { return false };
+        let is_awaited =
+            |shelf: &Shelf| shelf.unwritten.iter().any(|it| shelf.certified.contains(&it.digest));
+        select! {
+            _ = self.shelf.until(is_awaited) => {},
+            _ = clock.sleep(spare) => {},
+        }
+        true
     }
 
     /// Sends on each finalized block that follows the head, in order.

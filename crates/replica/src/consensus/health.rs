@@ -72,9 +72,9 @@ impl PeerHealth {
         self.report(Report::Paces(peers.collect()));
     }
 
-    /// A message that renews a lease has come from `peer`.
-    pub fn note_heartbeat(&self, peer: Peer, message: &Message) {
-        let now = self.now();
+    /// A message that renews a lease has come from `peer`, so long `ago`.
+    pub fn note_heartbeat(&self, peer: Peer, message: &Message, ago: Duration) {
+        let now = self.now() - ago;
         self.pacemaker(|it| {
             it.note_heartbeat(peer.site, now);
             it.note_stalls(peer.site, message.stalls);

@@ -8,7 +8,7 @@
 //! That stops no sound cluster. Of any quorum, f + 1 have voted for the newest certificate, so they take it
 //! from whoever has it, and each repeats its newest while it waits.
 
-use super::timer::ViewTimer;
+use super::{copies::Copies, timer::ViewTimer};
 use crate::votes::Scheme;
 use bytes::Bytes;
 use commonware_codec::Decode;
@@ -28,10 +28,11 @@ pub struct Horizon {
     pub timer: Arc<ViewTimer>,
     /// The engine counts as having reached this view.
     pub rejoined_view: u64,
+    pub copies: Arc<Copies>,
 }
 
 impl Horizon {
-    /// The engine's channel for certificates, without those beyond the horizon. Each one first
+    /// The engine's channel for certificates, without [`Copies`] or those beyond the horizon. Each one first
     /// tells the pacemaker how far its sender has got.
     pub fn certificates<R>(self: &Arc<Self>, inner: R) -> Within<R> {
         Within { inner, horizon: self.clone(), certificate_in: Some, is_own_word: true }
@@ -76,6 +77,12 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Within<R> {
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
         loop {
             let (peer, bytes) = self.inner.recv().await?;
+            if self.is_own_word
+                && let Some(view) = self.horizon.copies.view_of(bytes.clone())
+            {
+                self.horizon.timer.note_certificate(&peer, view);
+                continue;
+            }
             let certificate = (self.certificate_in)(bytes.clone().into());
             let view = certificate.and_then(|it| self.horizon.view_of(it));
             if let Some(view) = view.filter(|_| self.is_own_word) {
@@ -158,7 +165,7 @@ mod tests {
         let around = Surroundings { node, chain, dates, budgets, health, mempool };
         let timer = Arc::new(ViewTimer::new(around, leaders, 0));
         timer.step(9, septet_protocol::pacemaker::Event::Certified);
-        (Arc::new(Horizon { scheme, timer, rejoined_view: 0 }), roster)
+        (Arc::new(Horizon { scheme, timer, rejoined_view: 0, copies: Arc::default() }), roster)
     }
 
     fn message(roster: &Roster, site: Site, bytes: Bytes) -> One {

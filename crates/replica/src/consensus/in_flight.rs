@@ -51,9 +51,14 @@ impl Ballots {
         self.0.with(std::mem::take)
     }
 
-    /// Waits until there is one to take. A finalization can wait until its block is executed.
-    pub async fn news(&self) {
-        self.0.until(|all| all.iter().any(|it| !matches!(it, Ballot::Finalized(_)))).await;
+    /// Waits until there is one to take. A finalization can wait until its block is executed. If the
+    /// caller `looks_soon` anyway, a notarization can wait for the vote that follows it.
+    pub async fn news(&self, looks_soon: bool) {
+        let can_wait = move |it: &Ballot| match it {
+            Ballot::Certified(..) => looks_soon,
+            _ => matches!(it, Ballot::Finalized(_)),
+        };
+        self.0.once(move |all| !all.iter().all(can_wait)).await;
     }
 }
 

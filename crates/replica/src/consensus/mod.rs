@@ -9,12 +9,14 @@
 mod application;
 mod batches;
 mod blocks;
+mod copies;
 mod health;
 mod horizon;
 mod in_flight;
 mod leaders;
 mod observer;
 mod outline;
+mod punctuality;
 mod resend;
 mod simplex;
 mod timer;
@@ -298,8 +300,13 @@ impl<E: Runtime> Consensus<E> {
         let voter = Voter::new(ctx.child("voter"), self, &leaders, &timer, &open_votes);
         // After a rejoin, fewer than f + 1 signers of the last certificate may be left.
         let rejoined_view = scheme.rejoined_view().unwrap_or(0);
-        let horizon =
-            Arc::new(Horizon { scheme: scheme.clone(), timer: timer.clone(), rejoined_view });
+        let copies = voter.copies();
+        let horizon = Arc::new(Horizon {
+            scheme: scheme.clone(),
+            timer: timer.clone(),
+            rejoined_view,
+            copies,
+        });
         let outlet = Outlet::new(sections.clone(), &scheme);
         let sender = outlet.sender(Channel::RepeatedVotes, votes.0.clone());
         let links_made = self.links_made.clone();

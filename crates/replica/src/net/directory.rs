@@ -7,7 +7,7 @@
 use super::{
     Net,
     frame::Message,
-    outgoing::{Outgoing, Urgency},
+    outgoing::{Departure, Outgoing},
 };
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -23,13 +23,15 @@ use commonware_utils::{
 };
 use septet_follower::runtime::Watched;
 use septet_ledger::Site;
-use septet_protocol::{Identity, Peer, wire::Lane};
+use septet_protocol::{Identity, Peer, timetable::Timetable, wire::Lane};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 /// For so long a peer that is cut off has no link.
 const CUT_OFF: Duration = Duration::from_secs(10);
 /// A packet of signing up to this size goes on the control connection, beside a vote or a fence.
 const MAX_SMALL_PACKET_BYTES: usize = Lane::Votes.max_bytes();
+/// Under a timetable, holds that end so soon after another end with it, and need no timer of their own.
+const TIMER_SLACK: Duration = Duration::from_millis(3);
 
 pub type Addresses = BTreeMap<Identity, (Site, SocketAddr)>;
 
@@ -78,6 +80,8 @@ pub struct Directory {
     links: RwLock<BTreeMap<Identity, Arc<Link>>>,
     /// Changes with the time until which some messages are held.
     holds: Watched<()>,
+    /// Present while all sites keep to it.
+    pub timetable: Watched<Option<Arc<Timetable>>>,
     cut_off: Mutex<CutOff>,
 }
 
@@ -90,8 +94,8 @@ struct CutOff {
 
 impl Directory {
     pub fn new(net: Arc<Net>) -> Self {
-        let (links, holds, cut_off) = Default::default();
-        Self { net, links, holds, cut_off }
+        let (links, holds, timetable, cut_off) = Default::default();
+        Self { net, links, holds, timetable, cut_off }
     }
 
     /// Has exactly these peers from now on, and gives the links that are new.
@@ -129,12 +133,12 @@ impl Directory {
     /// Sends each message to its peer, or to all.
     pub fn send(
         &self,
-        urgency: Urgency,
+        departure: impl Into<Departure>,
         messages: impl Iterator<Item = (Option<Identity>, Message)>,
     ) {
         let Net { hooks, peers, node, .. } = &*self.net;
         if !hooks.diverts() {
-            return self.send_undiverted(urgency, messages);
+            return self.send_undiverted(departure, messages);
         }
         for (to, (lane, bytes)) in messages {
             let all = Vec::from_iter(self.links.read().values().map(|link| link.peer));
@@ -149,10 +153,11 @@ impl Directory {
     /// The same, without asking the replica's conduct.
     pub fn send_undiverted(
         &self,
-        urgency: Urgency,
+        departure: impl Into<Departure>,
         messages: impl Iterator<Item = (Option<Identity>, Message)>,
     ) {
         let (now, mut has_hold_changed) = (self.net.node.meter.now(), false);
+        let (departure, timetable) = (departure.into(), self.timetable.get());
         for (to, message) in messages {
             let (links, kind) = (self.links.read(), Kind::of(&message));
             let meant = match to {
@@ -160,6 +165,7 @@ impl Directory {
                 None => links.range::<Identity, _>(..),
             };
             for (_, link) in meant {
+                let urgency = departure.to(link.peer.site, timetable.as_deref());
                 has_hold_changed |= link.outgoing(kind).push(message.clone(), urgency, now);
             }
         }
@@ -179,7 +185,8 @@ impl Directory {
             select! {
                 _ = self.holds.until(|()| earliest() != Some(until)) => {},
                 _ = clock.sleep(until.saturating_sub(self.net.node.meter.now())) => {
-                    let (links, time) = (self.links.read(), until.max(self.net.node.meter.now()));
+                    let slack = self.timetable.with(|it| TIMER_SLACK * u32::from(it.is_some()));
+                    let (links, time) = (self.links.read(), until.max(self.net.node.meter.now()) + slack);
                     links.values().flat_map(|it| &it.outgoing).for_each(|it| it.release(time));
                 },
             }

@@ -3,7 +3,7 @@
 use super::{
     directory::{Directory, identity_of},
     inbox::Inbox,
-    outgoing::Urgency,
+    outgoing::{Departure, Urgency},
 };
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -14,7 +14,7 @@ use commonware_p2p::{
 };
 use commonware_runtime::{IoBuf, IoBufs};
 use commonware_utils::NZUsize;
-use septet_protocol::{Identity, wire::Lane};
+use septet_protocol::{Identity, timetable::Errand, wire::Lane};
 use std::{
     collections::BTreeMap, convert::Infallible, fmt, num::NonZeroUsize, sync::Arc, time::SystemTime,
 };
@@ -85,13 +85,30 @@ impl CheckedSender for Addressed<'_> {
         if *lane == Lane::Votes {
             directory.net.hooks.vote(&message);
         }
-        // A peer needs a certificate only if it has missed a vote.
-        let urgency = if *lane == Lane::Certificates { Urgency::Soon } else { Urgency::Now };
-        let message = (*lane, Bytes::from(message.coalesce()));
+        let message = message.coalesce();
+        let departure = departure_of(*lane, &message, keys.is_none());
+        let message = (*lane, Bytes::from(message));
         let to = keys.iter().flatten().map(|key| Some(identity_of(key)));
         let to = to.chain(keys.is_none().then_some(None));
-        directory.send(urgency, to.map(|to| (to, message.clone())));
+        directory.send(departure, to.map(|to| (to, message.clone())));
         Unreliable::new(Feedback::Ok)
+    }
+}
+
+/// What is not `for_all` is a repetition or an answer, and so late already.
+fn departure_of(lane: Lane, message: &IoBuf, for_all: bool) -> Departure {
+    // Simplex begins each vote and certificate with its kind.
+    const NOTARIZE: Option<u8> = Some(0);
+    const FINALIZE: Option<u8> = Some(2);
+    let body = mux::parse(message.clone()).ok().filter(|_| for_all);
+    match (lane, body.and_then(|(_, it)| it.as_ref().first().copied())) {
+        (Lane::Votes, NOTARIZE) => Urgency::Now.or_in_time_for(Errand::Notarize),
+        (Lane::Votes, FINALIZE) => Urgency::Now.or_in_time_for(Errand::Finalize),
+        // A peer needs a certificate only if it has missed a vote. It goes with what follows from it.
+        (Lane::Certificates, NOTARIZE) => Urgency::Soon.or_in_time_for(Errand::Finalize),
+        (Lane::Certificates, FINALIZE) => Urgency::Soon.or_in_time_for(Errand::Share),
+        (Lane::Certificates, _) => Urgency::Soon.into(),
+        _ => Urgency::Now.into(),
     }
 }
 

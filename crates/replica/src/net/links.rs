@@ -9,7 +9,7 @@ use super::{
     directory::Directory,
     inbox::Inbox,
     lane::{LinkBlocker, Receiving, Sending},
-    outgoing::Urgency,
+    outgoing::{Departure, Urgency},
     reader::Lanes,
 };
 use anyhow::Context as _;
@@ -18,8 +18,8 @@ use bytes::Bytes;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_macros::select;
 use commonware_runtime::Handle;
-use septet_follower::runtime::Runtime;
-use septet_protocol::{Identity, Peer, encode, wire::Lane};
+use septet_follower::runtime::{Runtime, Watched};
+use septet_protocol::{Identity, Peer, encode, timetable::Timetable, wire::Lane};
 use std::{iter::once, marker::PhantomData, net::SocketAddr, sync::Arc};
 
 pub type RawChannel = (Sending, Receiving);
@@ -105,6 +105,11 @@ impl<M: BorshSerialize> Outbox<M> {
         self.directory.identities()
     }
 
+    /// By which all lanes hold their messages.
+    pub fn timetable(&self) -> &Watched<Option<Arc<Timetable>>> {
+        &self.directory.timetable
+    }
+
     pub fn send(&self, to: &Identity, message: &M) {
         self.send_to_each([*to], message);
     }
@@ -117,9 +122,13 @@ impl<M: BorshSerialize> Outbox<M> {
     }
 
     /// Sends each message to its peer, or to all. None leaves before the last is encoded.
-    pub fn post(&self, urgency: Urgency, messages: impl Iterator<Item = (Option<Identity>, M)>) {
+    pub fn post(
+        &self,
+        departure: impl Into<Departure>,
+        messages: impl Iterator<Item = (Option<Identity>, M)>,
+    ) {
         let addressed = Vec::from_iter(messages.map(|(to, it)| (to, (self.lane, encode(&it)))));
-        self.directory.send(urgency, addressed.into_iter());
+        self.directory.send(departure, addressed.into_iter());
     }
 
     /// Sends each message at once, with a heartbeat beside it. That does for the [watchdog](super::watchdog)

@@ -4,12 +4,17 @@
 //! itself does. So a message for which no update waits is held until the next one that cannot wait,
 //! and they leave in one [frame].
 //!
-//! **Rule:** no message is held for longer than [`LONG_HOLD`], which the slack of every timeout covers.
+//! **Rule:** no message is held for longer than [`LONG_HOLD`], which the slack of every timeout covers,
+//! unless the [`Timetable`] says that it is then still in time.
 
 use super::frame::{self, Message};
 use commonware_runtime::IoBufs;
 use septet_follower::runtime::Watched;
-use septet_protocol::wire::Lane;
+use septet_ledger::Site;
+use septet_protocol::{
+    timetable::{Errand, Timetable},
+    wire::Lane,
+};
 use std::{collections::VecDeque, time::Duration};
 
 /// Longer than a flush of a sound disk, which lies between a notarization and the next vote.
@@ -32,6 +37,32 @@ pub enum Urgency {
     Soon,
     /// Within [`LONG_HOLD`].
     Later,
+    /// Within this time.
+    Within(Duration),
+}
+
+/// An urgency, and the errand for which a [`Timetable`] may give more time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Departure(pub Urgency, pub Option<Errand>);
+
+impl Urgency {
+    /// The same, unless a timetable has more time for that `errand`.
+    pub const fn or_in_time_for(self, errand: Errand) -> Departure {
+        Departure(self, Some(errand))
+    }
+}
+
+impl From<Urgency> for Departure {
+    fn from(urgency: Urgency) -> Self {
+        Self(urgency, None)
+    }
+}
+
+impl Departure {
+    pub fn to(self, site: Site, timetable: Option<&Timetable>) -> Urgency {
+        let hold = timetable.zip(self.1).map(|(table, errand)| table.hold(errand, site));
+        hold.filter(|it| *it > SHORT_HOLD).map_or(self.0, Urgency::Within)
+    }
 }
 
 #[derive(Default)]
@@ -83,6 +114,7 @@ impl Outgoing {
                 Urgency::WithOthers => before.filter(|until| *until <= now + SHORT_HOLD),
                 Urgency::Soon => within(SHORT_HOLD),
                 Urgency::Later => within(LONG_HOLD),
+                Urgency::Within(hold) => within(hold),
             };
             it.is_due = it.held_until.is_none();
             (it.is_due, it.held_until != before)
@@ -153,6 +185,8 @@ mod tests {
         assert_eq!(sent(&[Soon, Now, WithOthers, Soon]), (3, Some(SHORT_HOLD)));
         assert_eq!(sent(&[Later, WithOthers, Later]), (2, Some(LONG_HOLD)));
         assert_eq!(sent(&[Later, Soon, Later]), (0, Some(SHORT_HOLD)));
+        assert_eq!(sent(&[Within(2 * LONG_HOLD), Later]), (0, Some(LONG_HOLD)));
+        assert_eq!(sent(&[Within(2 * LONG_HOLD), Now]), (2, None));
     }
 
     #[test]

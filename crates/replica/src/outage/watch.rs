@@ -128,9 +128,16 @@ impl Watcher {
                 }
             };
             let is_later = |it: &Handover| it.after.progress.epoch > epoch;
+            let epoch_has_ended = async {
+                let is_behind = |it: &Head| {
+                    it.progress.epoch < epoch && standing.beyond(it).progress.epoch == epoch
+                };
+                self.chain.head.until(|head| !is_behind(head)).await;
+                self.chain.head.once(move |head| head.progress.epoch != epoch).await;
+            };
             select! {
                 // Rule: a replaced incarnation's pledge does not bind its successor.
-                _ = self.chain.head.until(|head| standing.beyond(head).progress.epoch != epoch) => {},
+                _ = epoch_has_ended => {},
                 _ = standing.handover.until(|it| it.as_ref().is_some_and(is_later)) => {},
                 _ = join3(deliberating, asking, self.borrow_what_is_wanted(&ctx, hearing)) => {},
             }

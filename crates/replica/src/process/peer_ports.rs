@@ -37,7 +37,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpSocket, TcpStream, tcp},
     sync::mpsc,
     time::timeout,
@@ -277,6 +277,13 @@ pub struct Stream(Half<BufReader<tcp::OwnedReadHalf>>);
 
 impl runtime::Stream for Stream {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        // Most have come with the last call's bytes, and need no timer.
+        if let Some((reader, _)) = &mut self.0
+            && let Some(bytes) = reader.buffer().get(..len).map(bytes::Bytes::copy_from_slice)
+        {
+            reader.consume(len);
+            return Ok(bytes.into());
+        }
         let (mut reader, mut bytes) = (self.0.take().ok_or(Error::Closed)?, vec![0; len]);
         let received = timeout(DEAD_CONNECTION, reader.0.read_exact(&mut bytes)).await;
         received.map_err(|_| Error::Timeout)?.map_err(|_| Error::RecvFailed)?;

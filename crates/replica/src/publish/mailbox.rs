@@ -4,56 +4,59 @@
 //! all that it has fenced, such an announcement changes nothing before its own next fence.
 
 use crate::net::inbox::Inbox;
-use septet_follower::runtime::{Runtime, Watched};
+use septet_follower::runtime::{Runtime, Uptime, Watched};
 use septet_protocol::{Peer, leases::Message};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// Messages taken in before conclusions are drawn. More wait in the inbox, where peers take turns.
 const MAX_BURST: usize = 64;
 
-pub struct Mailbox(Arc<Watched<Mail>>);
+/// With the uptime at which it came.
+type Letter = (Peer, Message, Duration);
 
-#[derive(Default)]
-struct Mail {
-    messages: Vec<(Peer, Message)>,
-    awaits_release: bool,
+pub struct Mailbox(Arc<Watched<Vec<Letter>>>);
+
+/// Which messages the publisher must read at once.
+#[derive(Clone, Copy)]
+pub enum Awaited {
+    All,
+    AsksAndGrants,
+    UrgentAsks,
 }
 
-impl Mail {
-    fn is_due(&self) -> bool {
-        let counts = |it: &Message| self.awaits_release || it.ask.is_some() || it.grant.is_some();
-        self.messages.len() >= MAX_BURST || self.messages.iter().any(|(_, it)| counts(it))
+impl Awaited {
+    fn includes(self, message: &Message) -> bool {
+        match self {
+            Self::All => true,
+            Self::AsksAndGrants => message.ask.is_some() || message.grant.is_some(),
+            Self::UrgentAsks => message.is_urgent,
+        }
     }
 }
 
 impl Mailbox {
-    pub fn start(ctx: impl Runtime, mut inbox: Inbox<Message>) -> Self {
-        let mail = Arc::<Watched<Mail>>::default();
+    pub fn start(ctx: impl Runtime, mut inbox: Inbox<Message>, uptime: Uptime) -> Self {
+        let mail = Arc::<Watched<Vec<Letter>>>::default();
         let mailbox = Self(mail.clone());
         ctx.spawn(|_| async move {
             loop {
-                mail.until(|mail| mail.messages.len() < MAX_BURST).await;
-                let message = inbox.recv().await;
-                mail.with(|mail| mail.messages.push(message));
-                if mail.with(|mail| mail.is_due()) {
-                    mail.update(|_| {});
-                }
+                mail.until(|mail| mail.len() < MAX_BURST).await;
+                let (peer, message) = inbox.recv().await;
+                mail.update(|mail| mail.push((peer, message, uptime())));
             }
         });
         mailbox
     }
 
     /// Waits for messages that the publisher must read now.
-    pub async fn due(&self, awaits_release: bool) {
-        self.0.with(|mail| mail.awaits_release = awaits_release);
-        self.0.until(Mail::is_due).await;
+    pub async fn due(&self, awaited: Awaited) {
+        let is_due = move |mail: &Vec<Letter>| {
+            mail.len() >= MAX_BURST || mail.iter().any(|(_, it, _)| awaited.includes(it))
+        };
+        self.0.once(is_due).await;
     }
 
-    pub fn take(&self) -> Vec<(Peer, Message)> {
-        let messages = self.0.with(|mail| std::mem::take(&mut mail.messages));
-        if messages.len() >= MAX_BURST {
-            self.0.update(|_| {});
-        }
-        messages
+    pub fn take(&self) -> Vec<Letter> {
+        self.0.update(std::mem::take)
     }
 }

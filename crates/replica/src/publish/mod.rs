@@ -17,14 +17,14 @@ use crate::{
     mempool::{Held, Mempool},
     net::{
         links::{Channel, Outbox},
-        outgoing::Urgency,
+        outgoing::{Departure, Urgency},
     },
     outage::OutageState,
     secrets::Keyring,
     vote_gate::{VoteGate, fitness::witness::Witnessed},
 };
 use commonware_macros::select;
-use mailbox::Mailbox;
+use mailbox::{Awaited, Mailbox};
 use pauses::Pauses;
 use seal_age::SealAge;
 use septet_follower::{
@@ -34,8 +34,11 @@ use septet_follower::{
 use septet_ledger::{Affairs, Rehearsal, Signed, State};
 use septet_protocol::{
     Identity, Peer, Timing,
-    leases::{Bystanders, EarlyReport, Fence, Heights, Leases, Message, Prospect, Run, Tip},
+    leases::{
+        Ballot, Bystanders, EarlyReport, Fence, Heights, Leases, Message, Prospect, Run, Tip,
+    },
     publication::{Circumstances, Event, Progress, Publication, Step, Touched},
+    timetable::Errand,
     wire::{Gossip, Round},
 };
 use septet_server::{Exposed, View};
@@ -43,6 +46,9 @@ use std::{sync::Arc, time::Duration};
 
 /// Timers are no finer than this.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
+/// While blocks stream between far sites, news that no update waits for is read with the next that one
+/// does, and after this time at the latest. To wake the thread costs more than a step.
+const MAX_UNREAD: Duration = Duration::from_millis(15);
 
 /// What the other stages have to tell this one.
 #[derive(Default)]
@@ -65,6 +71,14 @@ struct News {
     surrendered: bool,
     /// There is something above that the task has not seen.
     unread: bool,
+}
+
+impl News {
+    /// Whether the task must read it now. A block after the round `voted` can wait for this replica's vote.
+    fn is_due(&self, voted: Round) -> bool {
+        let is_to_be_fenced = |event: &Event| matches!(event, Event::Rehearsed(it, _) if it.may_be_early && it.round <= voted);
+        self.unread || self.events.iter().any(is_to_be_fenced)
+    }
 }
 
 impl Freshness {
@@ -100,10 +114,7 @@ impl Freshness {
             may_be_early,
             is_awaited: touched.is_some() && !held.block.updates.is_empty(),
         };
-        self.0.with(|news| news.events.push(Event::Rehearsed(prospect.into(), touched)));
-        if may_be_early {
-            self.resume();
-        }
+        self.0.update(|news| news.events.push(Event::Rehearsed(prospect.into(), touched)));
     }
 
     /// The records of all versions up to `height` are signed.
@@ -210,6 +221,20 @@ struct Told {
     early: (EarlyReport, Round),
 }
 
+impl Told {
+    /// What the next `message` is needed for, if it has only one errand.
+    fn errand_of(&self, message: &Message, leases: &Leases) -> Option<Errand> {
+        let is_accepted = message.early.accepted > self.early.0.accepted;
+        match (early_part(message) > self.early, message.fenced != self.fenced) {
+            (true, false) if is_accepted => Some(Errand::Acceptance),
+            (true, false) => Some(Errand::Release),
+            (false, true) => leases.has_released_early().then_some(Errand::Attestation),
+            (false, false) => leases.agreed().reaches(message.released).then_some(Errand::Spare),
+            (true, true) => None,
+        }
+    }
+}
+
 impl Publisher {
     /// `on_disk` is the version from which the pipeline starts.
     pub async fn run(
@@ -230,7 +255,8 @@ impl Publisher {
         let publication =
             &mut Publication::new(self.node.cluster.clone(), leases, self.may_be_paused);
         let (mut renew_at, mut said_hello, mut stored_height) = (Duration::ZERO, None, 0);
-        let (mailbox, mut told) = (Mailbox::start(ctx.child("mailbox"), inbox), Told::default());
+        let mailbox = Mailbox::start(ctx.child("mailbox"), inbox, self.uptime.clone());
+        let (mut told, mut voted) = (Told::default(), Round::default());
         loop {
             if let Some(version) = self.chain.stored.get().filter(|it| it.height() > stored_height)
             {
@@ -240,6 +266,9 @@ impl Publisher {
             for ballot in self.ballots.take() {
                 let is_used = self.node.timing.fences_early();
                 let ballot = if is_used { self.hooks.ballot(ballot) } else { ballot };
+                if let Ballot::Accepted(round, _) | Ballot::Voted(round) = ballot {
+                    voted = voted.max(round);
+                }
                 publication.handle(Event::Ballot(ballot), (self.uptime)());
             }
             let (is_surrendering, hello) = self.read_news(&mut ctx, publication);
@@ -269,24 +298,40 @@ impl Publisher {
             let wake_at = publication.next_step_at(now).map_or(renew_at, |at| at.min(renew_at));
             let ask_at = pauses.ask_due_at();
             let wake_at = ask_at.map_or(wake_at, |at| at.clamp(now, wake_at));
+            let can_dawdle = publication.can_dawdle(now + MAX_UNREAD)
+                && !(is_surrendering || pauses.has_just_asked(now));
+            let (wake_at, voted) = match can_dawdle {
+                true => (wake_at.min(now + MAX_UNREAD), voted),
+                false => (wake_at, (u64::MAX, u64::MAX)),
+            };
+            let awaited = match told.released.lower(leases.agreed()).reaches(told.fenced) {
+                _ if can_dawdle && !publication.awaits_release() => Awaited::UrgentAsks,
+                true => Awaited::AsksAndGrants,
+                _ => Awaited::All,
+            };
             let ballots = async {
                 match leases.timing().fences_early() {
-                    true => self.ballots.news().await,
+                    true => self.ballots.news(can_dawdle).await,
                     false => std::future::pending().await,
                 }
             };
             select! {
                 _ = pauses.demanded(ask_at) => {},
-                _ = self.freshness.0.until(|news| news.unread) => {},
+                _ = self.freshness.0.once(move |news| news.is_due(voted)) => {},
                 _ = self.chain.stored.after(stored_height) => {},
                 _ = self.outage.news() => {},
                 _ = ballots => {},
-                _ = mailbox.due(!told.released.lower(leases.agreed()).reaches(told.fenced)) => {},
+                _ = mailbox.due(awaited) => {},
                 _ = ctx.sleep((wake_at - now).max(MIN_SLEEP)) => {},
             }
-            for (peer, message) in mailbox.take() {
-                pauses.hear(peer, &message, (self.uptime)());
-                self.receive(publication, peer, message);
+            for (peer, message, came_at) in mailbox.take() {
+                // A longer wait shows busy cores, which the deadlines are to allow for as for a slow link.
+                // An urgent ask is granted as it is read, and so at the present time.
+                let (now, most) = ((self.uptime)(), MAX_UNREAD * u32::from(!message.is_urgent));
+                let ago = now.saturating_sub(came_at).min(most);
+                pauses.hear(peer, &message, now - ago);
+                self.health.note_heartbeat(peer, &message, ago);
+                self.receive(publication, peer, message, now - ago);
             }
         }
     }
@@ -376,6 +421,10 @@ impl Publisher {
             [(None, it)] if it.fenced.records > told.fenced.records => Urgency::WithOthers,
             _ => Urgency::Now,
         };
+        let errand = match &messages[..] {
+            [(None, it)] if !self.exposed.view().offers_sublease => told.errand_of(it, leases),
+            _ => None,
+        };
         let (disk_is_slow, flush_ms) = (self.health.own_disk_is_slow(), self.gate.flush_ms());
         self.health.note_flush_time(self.node.site, flush_ms);
         let (is_starting, stalls) = (self.health.is_starting(), self.health.recent_stalls());
@@ -388,18 +437,23 @@ impl Publisher {
         };
         match is_renewing {
             true => outbox.post_with_heartbeats(messages.into_iter().map(complete)),
-            false => outbox.post(urgency, messages.into_iter().map(complete)),
+            false => outbox.post(Departure(urgency, errand), messages.into_iter().map(complete)),
         }
     }
 
     /// Rule: a grant counts only if its grantor has a voting key that the newest fence names.
-    fn receive(&self, publication: &mut Publication, from: Peer, mut message: Message) {
-        self.health.note_heartbeat(from, &message);
+    fn receive(
+        &self,
+        publication: &mut Publication,
+        from: Peer,
+        mut message: Message,
+        at: Duration,
+    ) {
         self.health.note_flush_time(from.site, message.flush_ms);
         let key = publication.leases().voting_key_of(&from.identity);
         let Message { grant, tags, .. } = &mut message;
         grant.take_if(|grant| !key.is_some_and(|key| self.keyring.is_tagged_by(key, grant, tags)));
-        publication.handle(Event::Received(from, message.into()), (self.uptime)());
+        publication.handle(Event::Received(from, message.into()), at);
     }
 
     /// Returns whether this replica is surrendering, and the nonce that it waits to see in a block.

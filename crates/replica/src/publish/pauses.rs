@@ -11,6 +11,8 @@ use septet_protocol::{
 use septet_server::Exposed;
 use std::time::Duration;
 
+const LATELY: Duration = Duration::from_secs(1);
+
 pub struct Pauses {
     exposed: Exposed,
     may_be_paused: bool,
@@ -75,6 +77,11 @@ impl Pauses {
     pub fn ask_due_at(&self) -> Option<Duration> {
         (self.may_be_paused && self.exposed.demand().latest() > self.asked_at)
             .then_some(self.asked_at + URGENT_ASK_PERIOD)
+    }
+
+    /// Whether queries have lately waited for grants.
+    pub fn has_just_asked(&self, now: Duration) -> bool {
+        !self.asked_at.is_zero() && now < self.asked_at + LATELY
     }
 
     /// Waits until further queries need an ask, unless one [is due](Self::ask_due_at) at `due_at`.

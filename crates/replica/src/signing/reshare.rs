@@ -67,7 +67,7 @@ impl<E: Runtime> Resharer<E> {
             }
             self.log_keys(&affairs)?;
             self.speak();
-            let has_moved = |version: &Option<Arc<Version>>| {
+            let has_moved = move |version: &Option<Arc<Version>>| {
                 let newest = version.as_ref().map(|version| &version.state().affairs);
                 newest.is_some_and(|new| stored.as_ref().is_none_or(|old| !new.is_same(old)))
             };
@@ -75,8 +75,8 @@ impl<E: Runtime> Resharer<E> {
             let linked_at = self.notes.newcomers.values().copied().filter(|at| *at > now);
             let wake_at = linked_at.fold(now + self.node.timing.retry, SystemTime::min);
             select! {
-                _ = self.chain.head.until(|head| !head.affairs.is_same(&affairs)) => {},
-                _ = self.chain.stored.until(has_moved) => {},
+                _ = self.chain.head.once(move |head| !head.affairs.is_same(&affairs)) => {},
+                _ = self.chain.stored.once(has_moved) => {},
                 _ = self.ctx.sleep_until(wake_at) => {},
             }
         }

@@ -7,7 +7,11 @@
 use super::{crew::Crew, mailbox::Mailbox};
 use crate::{
     hooks::VoterHooks,
-    net::{inbox::Inbox, links::Outbox, outgoing::Urgency},
+    net::{
+        inbox::Inbox,
+        links::Outbox,
+        outgoing::{Departure, Urgency},
+    },
     secrets::Keyring,
 };
 use commonware_macros::select;
@@ -22,6 +26,7 @@ use septet_ledger::{
 };
 use septet_protocol::{
     Identity, Peer,
+    timetable::Errand,
     wire::{BatchId, SigningMessage as Message},
 };
 use septet_threshold::{
@@ -233,11 +238,16 @@ impl<E: Runtime> Signer<E> {
         // When its packets leave, before its block is final and afterwards.
         let urgencies = match id.part {
             // No update waits for a seal, and between far sites a proof waits long for it anyway.
-            BatchId::SEAL_PART if node.timing.is_far() => [Urgency::Later; 2],
-            BatchId::SEAL_PART => [Urgency::Now; 2],
+            BatchId::SEAL_PART if node.timing.is_far() => {
+                [Urgency::Later.or_in_time_for(Errand::Spare); 2]
+            }
+            BatchId::SEAL_PART => [Urgency::Now.into(); 2],
             // Round 1 is needed only when the votes beside it have arrived.
-            _ if is_small => [Urgency::WithOthers, Urgency::Now],
-            _ => [Urgency::Now; 2],
+            _ if is_small => [
+                Urgency::WithOthers.or_in_time_for(Errand::Finalize),
+                Urgency::Now.or_in_time_for(Errand::Share),
+            ],
+            _ => [Urgency::Now.into(); 2],
         };
         let sign = move |mut ctx: E| async move {
             let mut batch = Batch::start(share, messages, &mut ctx);
@@ -325,12 +335,14 @@ impl Rounds {
     async fn run(
         &mut self,
         ctx: &impl Runtime,
-        [first_urgency, urgency]: [Urgency; 2],
+        [first_urgency, urgency]: [Departure; 2],
         packets: &Mailbox,
         mut committed: oneshot::Receiver<Done>,
     ) {
         let mut links_made = self.links_made.get();
-        self.tell_all(1, false, if committed.is_empty() { first_urgency } else { urgency });
+        // A round 1 that begins only when its block is final is late already.
+        let is_late = !committed.is_empty() && self.id.part != BatchId::SEAL_PART;
+        self.tell_all(1, false, if is_late { urgency.0.into() } else { first_urgency });
         let done = loop {
             select! {
                 done = &mut committed => match done {
@@ -363,7 +375,7 @@ impl Rounds {
             }
             select! {
                 _ = ctx.sleep_until(retry_at) => {
-                    self.tell_all(1, true, Urgency::Now);
+                    self.tell_all(1, true, Urgency::Now.into());
                     patience = (patience * 2).min(MAX_RETRY.max(patience));
                     retry_at = ctx.current() + patience;
                 },
@@ -398,7 +410,7 @@ impl Rounds {
         }
     }
 
-    fn tell_all(&self, from_round: u8, again: bool, urgency: Urgency) {
+    fn tell_all(&self, from_round: u8, again: bool, urgency: Departure) {
         let others = self.roster.sites.iter().filter(|card| card.id != self.node.site);
         let messages = others.flat_map(|card| {
             self.messages(card.id, from_round, again).map(|it| (Some(card.member.identity), it))

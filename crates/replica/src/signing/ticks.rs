@@ -28,13 +28,13 @@ impl TickAsker {
         // The serial at which this site has last found its SOA.
         let mut has_soa_at = None;
         loop {
-            let is_unchecked = |it: &Version| Some(it.seal().claim.serial) != has_soa_at;
-            let is_due = |it: &Option<Arc<Version>>| {
+            let is_unchecked = move |it: &Version| Some(it.seal().claim.serial) != has_soa_at;
+            let is_due = move |it: &Option<Arc<Version>>| {
                 it.as_deref().is_some_and(|it| takes_requests(it) && is_unchecked(it))
             };
             select! {
                 () = self.exposed.tick_is_wanted() => {},
-                _ = self.chain.stored.until(is_due) => {},
+                _ = self.chain.stored.once(is_due) => {},
             }
             let wanted = self.exposed.take_wanted_tick();
             let mut request =

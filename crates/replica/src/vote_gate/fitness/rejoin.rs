@@ -202,13 +202,17 @@ pub(super) async fn wait(
         standings.lock().extend(verify((signed, ticket), gate, site, nonce).map(|it| (site, it)));
     };
     let at_start = gate.chain.sealed.height();
+    let shown_by_peers = |marks: &mut Marks| marks.proven(gate).map(|it| it.0).max().unwrap_or(0);
+    // To catch up with a peer that stands still is not to see the log move.
+    let moving_above = |shown: u64| at_start.max(shown) + MOVING_BLOCKS;
     let stuck = async {
         loop {
-            ctx.sleep(gate.node.timing.retry).await;
-            // To catch up with a peer that stands still is not to see the log move.
-            let (shown, heard) = marks
-                .with(|it| (it.proven(gate).map(|it| it.0).max().unwrap_or(0), it.unsealed.len()));
-            if gate.chain.sealed.height() > at_start.max(shown) + MOVING_BLOCKS {
+            select! {
+                _ = ctx.sleep(gate.node.timing.retry) => {},
+                _ = gate.chain.sealed.after(moving_above(marks.with(shown_by_peers))) => {},
+            }
+            let (shown, heard) = marks.with(|it| (shown_by_peers(it), it.unsealed.len()));
+            if gate.chain.sealed.height() > moving_above(shown) {
                 let finding = "its disk has gone back, and the others can admit a new incarnation";
                 return Err(anyhow::anyhow!(finding).context(Unfit));
             }
