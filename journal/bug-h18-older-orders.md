@@ -17,7 +17,7 @@
   If it deletes NS records or frees the name, it also watches a new count of all orders about what is inside. Any `set-records` watches the locks.
 - Thaws are counted. A freeze watches that count, and a thaw watches the freezes so far, and no longer the next one.
 - A freeze that is proposed while the sites are down can have no count. No order lives for over a week, so it was approved in the week before its expiry. It is refused if the last thaw is that recent.
-  The raise counts as a thaw if the old books show that there may have been one. Levels 6 and 7 noted none.
+  The raise counts as a thaw if the old books show that there may have been one. Levels 6 and 7 noted none. [Bug 2100](bug-2100-fresh-freeze-is-refused.md) later gave such a freeze a date.
 
 | Option | Why not |
 |---|---|

@@ -108,6 +108,9 @@ pub(crate) fn now_s() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
+/// A date in a file counts as wrong if it is more than this ahead of this machine's clock.
+pub(crate) const CLOCK_TOLERANCE_S: u64 = 300;
+
 /// Prints a result. Unlike `println!`, it does not panic when the reader has gone.
 pub(crate) fn say(text: impl Display) {
     if let Err(error) = io::stdout().write_all(for_terminal(text).as_bytes())

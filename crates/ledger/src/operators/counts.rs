@@ -233,7 +233,7 @@ impl Office<'_> {
         crate::digest("septet 1 order counts", &counts)
     }
 
-    /// A freeze that was proposed without the sites has no counts. It is taken to be as old as its expiry allows.
+    /// A freeze that was proposed without the sites has no counts. It is taken to be as old as it can be.
     pub(super) fn check_age(&self, proposal: &Proposal) -> Decision {
         let thawed_s = self.books.get(&books::LAST_THAW).map(books::decode::<u64>);
         let may_be_older = thawed_s.is_some_and(|it| it >= proposal.earliest_s());

@@ -308,7 +308,7 @@ impl Action {
 
     /// Whether its kind is carried out only under a condition. All are, but for these:
     ///
-    /// - A freeze may be proposed while the sites are down. Its expiry then binds it.
+    /// - A freeze may be proposed while the sites are down. Its date then binds it.
     /// - An order to take the date back is proposed while the log stands still. The log's odometer binds it.
     /// - An order to raise the level changes nothing.
     /// - Those of a rescue are not for the log. Their estate and step bind them.
@@ -372,9 +372,20 @@ impl Proposal {
         crate::digest("septet 1 proposal", self)
     }
 
-    /// The earliest Unix time at which it can have been approved.
+    /// A nonce begins so if the Unix time of proposing follows. Older releases read it as any other.
+    const DATED: &[u8] = b"SINCE.";
+
+    /// States that it is proposed at the Unix time `now_s`.
+    pub fn set_date(&mut self, now_s: u32) {
+        let stated = [Self::DATED, &now_s.to_be_bytes()].concat();
+        self.nonce[..stated.len()].copy_from_slice(&stated);
+    }
+
+    /// The earliest Unix time at which it can have been approved, by its expiry and by any date that it states.
     pub fn earliest_s(&self) -> u64 {
-        u64::from(self.expires_s).saturating_sub(Mandate::MAX_LIFETIME_S)
+        let stated = self.nonce.strip_prefix(Self::DATED).and_then(<[u8]>::first_chunk);
+        let stated_s = stated.map_or(0, |it| u32::from_be_bytes(*it));
+        u64::from(self.expires_s).saturating_sub(Mandate::MAX_LIFETIME_S).max(stated_s.into())
     }
 
     /// Whether no block after `progress` can take it, whatever any wall clock says. Only an order to

@@ -338,6 +338,25 @@ fn a_freeze_without_counts_is_refused_if_it_may_be_older_than_a_thaw() {
     }
 }
 
+/// Bug 2100.
+#[test]
+fn a_dated_freeze_is_refused_only_after_a_later_thaw() {
+    let freeze_for_an_hour = |log: &Log| {
+        let (mut mandate, now_s) = (log.mandate_as_it_is(Action::Freeze), log.time_ms / 1000);
+        mandate.proposal.expires_s = now_s as u32 + 3600;
+        mandate.proposal.set_date(now_s as u32);
+        (1..=2).for_each(|it| mandate.approve(&operator_key(it)));
+        mandate
+    };
+    let log = &mut Log::serving(1, 1);
+    carry_out(log, &Action::Freeze);
+    let kept = freeze_for_an_hour(log);
+    carry_out(log, &Action::Thaw);
+    assert_eq!(post(log, &kept), Some(Err(Objection::MayUndoThaw)));
+    log.time_ms += 2_000;
+    assert_eq!(post(log, &freeze_for_an_hour(log)), Some(Ok(())));
+}
+
 #[test]
 fn a_raise_succeeds_for_a_level_that_is_reached_and_changes_nothing() {
     let mut log = Log::serving(1, 0);

@@ -20,9 +20,9 @@ pub(crate) use key::{Role, create, public_key};
 
 use crate::{
     genesis, paths,
-    process::{now_s, say},
+    process::{CLOCK_TOLERANCE_S, now_s, say},
     registrar,
-    text::{printable, quoted},
+    text::{date, printable, quoted},
 };
 use anyhow::{Context, Result, ensure};
 use order::Order;
@@ -160,7 +160,12 @@ impl Terms {
             proposal: Proposal { action, cluster: cluster.id, expires_s, nonce: rand::random() },
             approvals: Vec::new(),
         };
-        let order = Order { parts: actions.into_iter().map(part).collect() };
+        let mut order = Order { parts: actions.into_iter().map(part).collect() };
+        if let [Mandate { proposal, .. }] = &mut order.parts[..]
+            && proposal.action == Action::Freeze
+        {
+            proposal.set_date(now_s().try_into()?);
+        }
         order.show(cluster);
         let proposal = &order.first().proposal;
         let approvers = match proposal.action.needs_administrators() {
@@ -184,6 +189,13 @@ fn approve(cluster: &Cluster, file: &Path, key_file: &Path, yes: bool) -> Result
     let mut actions = order.parts.iter().map(|part| &part.proposal.action);
     actions.try_for_each(Action::check_is_bound).context("the sites would refuse this order")?;
     order.first().check_time(now_s()).context("it is not approved")?;
+    // A freeze with a later date would outlast the thaws until then.
+    let earliest_s = order.first().proposal.earliest_s();
+    ensure!(
+        earliest_s <= now_s() + CLOCK_TOLERANCE_S,
+        "it is not approved: it is dated {}. Correct this machine's clock, or the proposer's",
+        date(earliest_s)
+    );
     let founders = Roster::at_genesis(&cluster.genesis);
     let signer = signer(&founders, &order.first().proposal.action, key.verifying_key().as_bytes());
     order.show_parts(cluster);

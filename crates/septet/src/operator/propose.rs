@@ -134,9 +134,9 @@ fn freeze(sites: &septet_client::Cluster) -> Action {
         preview(sites, &Action::Freeze).map_or(Action::Freeze, |it| it.bind(Action::Freeze));
     if action == Action::Freeze {
         note(
-            "the sites have not told how many thaws there have been, so any thaw in the week before \
-             this freeze expires makes it void. With --valid-for 7d only a later thaw does. Sites \
-             before release 0.4.0 check neither",
+            "the sites have not told how many thaws there have been, so this machine's clock decides \
+             which thaws are later than this freeze, and make it void. Sites before release 0.4.0 do \
+             not check that",
         );
     }
     action

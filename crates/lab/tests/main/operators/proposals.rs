@@ -74,6 +74,14 @@ fn a_proposal_keeps_what_it_leaves_out_and_is_refused_if_it_could_not_take_effec
     refuses("set-records quill. NS a.example.", "too few sites have checked");
     refuses("thaw", "too few sites have checked");
     assert!(shown("freeze").contains("freeze all updates"));
+    // Bug 2100.
+    shell.succeed("operator propose --out dated.json freeze");
+    let file = shell.folder.join("dated.json");
+    let mut dated: Mandate = files::read_json(&file).unwrap();
+    assert!(dated.proposal.earliest_s() + 86_400 >= u64::from(dated.proposal.expires_s));
+    dated.proposal.set_date(dated.proposal.expires_s);
+    files::write_json(&file, &dated).unwrap();
+    shell.fail("operator approve dated.json --yes --key operators/o1.secret", "it is dated");
     for step in ["withdraw --out testimony --lost 3,4 --for-good", "propose-founding"] {
         shell.fail(
             &format!("rescue {step} --dir site-1 --cards site-2/card.json"),
