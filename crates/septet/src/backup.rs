@@ -1,7 +1,7 @@
 //! The third file of a backup: the registrars' public keys, with their roles and limits.
 
 use crate::{
-    process::note,
+    process::{CLOCK_TOLERANCE_S, note, now_s},
     registrar,
     text::{date, printable},
 };
@@ -79,10 +79,21 @@ impl Registrars {
     /// export: those of this file, or without one all.
     pub fn date_keys(&self, genesis: &mut Genesis, frame: &Frame) {
         let Some(version) = frame.version().or(self.version.parse().ok()) else { return };
+        let mut date_s = version.time_ms / 1000;
+        // No key would work until that date.
+        if date_s > now_s() + CLOCK_TOLERANCE_S {
+            note(format_args!(
+                "warning: the export is dated {}, which is ahead of this machine's clock, so the \
+                 present counts as its date. If this clock is wrong, correct it and begin again. \
+                 Otherwise change each key that has signed updates with future dates, since those \
+                 can be repeated",
+                date(date_s)
+            ));
+            date_s = now_s();
+        }
         for it in &genesis.registrars {
             if self.registrars.is_empty() || self.registrars.contains(it) {
-                let date_s = (version.time_ms / 1000) as u32;
-                genesis.rights.backup_dates.insert(it.name.clone(), date_s);
+                genesis.rights.backup_dates.insert(it.name.clone(), date_s as u32);
             }
         }
     }

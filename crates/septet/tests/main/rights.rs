@@ -84,6 +84,14 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     machine.succeed(&format!("{} {keys}", plain.replace("new.json", "plain.json")));
     assert_eq!(machine.json("plain.json")["rights"]["backup_dates"]["r2"], dates["r1"]);
 
+    // Bug 2101. The backup is dated in the year 2096.
+    machine.shell("sed 's/time_ms=[0-9]*/time_ms=4000000000000/' c-backup/registrars > ahead");
+    let ahead = genesis.replace(files, "--zone zone --restore-registrars ahead");
+    machine.succeed(&format!("{} --origin quill.", ahead.replace("new.json", "ahead.json")));
+    let date_s = machine.json("ahead.json")["rights"]["backup_dates"]["r1"].as_u64().unwrap();
+    let now_s = machine.shell("date +%s").trim().parse().unwrap();
+    assert!((dates["r1"].as_u64().unwrap()..=now_s).contains(&date_s), "{date_s}");
+
     let _up = machine.up(&format!("--dir d {files} {options}"));
     assert_eq!(backup(&machine, "d")["rights"], expected);
     let again = format!("{} --origin quill.", genesis.replace("c-backup", "d-backup"));
