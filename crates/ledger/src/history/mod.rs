@@ -6,7 +6,7 @@ pub use last_changes::{LastChanges, LastChangesProof, Since};
 
 use crate::{
     books,
-    chain::{Archive, Author, Chain, Change, Dated, Entry},
+    chain::{Archive, Author, Chain, Change, Dated, Entry, Side},
     legacy::history::Pages,
 };
 use domain::base::iana::Rtype;
@@ -194,12 +194,18 @@ fn drop_repeated_confirmations(found: &mut Vec<Found>) {
     found.dedup_by(|a, b| a.4 == b.4 && [a.3, b.3] == [Change::Confirmed; 2]);
 }
 
-/// For an `entry` of `name`, or of one above it. Only the registry's plain records at such a name,
-/// which is no delegation, have no bearing on what lies below.
+/// For an `entry` of `name`, or of one above it. An order about a name above counts only if
+/// its entry shows that the name can have glue.
 fn bears_on(Entry { name: changed, by, before, after, .. }: &Entry, name: &Name) -> bool {
-    let mut records = before.records.iter().chain(&after.records).peekable();
+    let is_registered = |it: &Side| {
+        it.owner.is_some_and(|it| it != Owner::REGISTRY)
+            || it.marks.holds.any()
+            || it.marks.is_locked
+    };
+    let mut records = before.records.iter().chain(&after.records);
     changed == name
         || matches!(by, Author::Registrar(_))
-        || records.peek().is_none()
+        || is_registered(before)
+        || is_registered(after)
         || records.any(|it| it.name != *changed || it.rtype == Rtype::NS)
 }

@@ -130,6 +130,31 @@ fn glue_has_the_history_of_its_delegation() {
     assert_eq!(["a.co.quill.", "free.co.quill."].map(|of| changes(&it, of)), [0, 0]);
 }
 
+/// Bug 2102.
+#[test]
+fn orders_about_a_name_above_count_only_if_it_can_have_glue() {
+    let mut it = Registry::of(Level::NEWEST, "host NS ns.host\nns.host A 192.0.2.1\na.co NS a.\n");
+    set(&mut it.log, "co.quill.", "TXT", &["t"]).unwrap();
+    set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
+    for verb in [Verb::Disown, Verb::Reserve, Verb::Unreserve] {
+        order(&mut it.log, for_names(verb, &["co"])).unwrap();
+    }
+    for verb in [Verb::Hold, Verb::Lock, Verb::Unlock] {
+        order(&mut it.log, for_names(verb, &["host"])).unwrap();
+    }
+    let changes = |of| History::of(it.log.state(), &name(of)).events.len();
+    assert_eq!(["a.co.quill.", "ns.host.quill."].map(changes), [0, 3]);
+}
+
+#[test]
+#[should_panic(expected = "it has the change of a name above")]
+fn known_bug_2102_below_level_9_a_name_has_the_changes_of_all_names_above() {
+    let mut it = Registry::of(Level::V8, "a.co NS a.\n");
+    set(&mut it.log, "co.quill.", "TXT", &["t"]).unwrap();
+    let events = History::of(it.log.state(), &name("a.co.quill.")).events;
+    assert!(events.is_empty(), "it has the change of a name above");
+}
+
 /// Bug 1540.
 #[test]
 fn the_changes_of_a_name_above_bear_that_name() {
