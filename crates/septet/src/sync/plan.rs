@@ -77,6 +77,11 @@ pub(crate) enum Obstacle {
          others, and then release it if it is on hold"
     )]
     NoAllowedServer,
+    #[error(
+        "this key cannot lift its hold, and so cannot add hosts to it. It gets back the rest: add \
+         those hosts when it is released"
+    )]
+    HostsOnHold,
     #[error("it has an owner and no records, so freeing it takes the operators' order")]
     KeepsOwner,
     #[error(

@@ -430,3 +430,17 @@ fn a_name_whose_server_no_update_may_add_gets_its_glue_and_ds_back() {
         assert_eq!(found, [false, false, true, has_ds], "{after}");
     }
 }
+
+/// Bug 2103.
+#[test]
+fn a_name_on_the_operators_hold_gets_back_all_but_its_deleted_hosts() {
+    let mut it = Registry::new(Level::NEWEST, "bank NS ns.bank\nns.bank A 192.0.2.1\n");
+    it.order(Action::ForNames { verb: Verb::Hold, names: vec!["bank.quill.".into()] });
+    let [zone, owners] = it.export();
+    it.script("delete ns.bank~\ndelete bank~ NS\nadd bank~ 60 NS evil.");
+    let found = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+    assert_eq!(it.carry_out(BACKEND, &found), [Ok(())]);
+    assert_eq!(found.skipped[0].1, Obstacle::HostsOnHold);
+    let after = it.export().concat();
+    assert!(after.contains("ns.bank") && !after.contains("evil"), "{after}");
+}

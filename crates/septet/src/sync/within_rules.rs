@@ -40,6 +40,13 @@ impl Sender {
                 records.retain(|it| it.rtype != rtype || places.next().is_some());
             }
         }
+        let wanted = records.len();
+        if old.holds.outrank(self.holder()) {
+            let hosts = old.records.iter().filter(|it| is_glue(it));
+            let hosts = BTreeSet::from_iter(hosts.map(|it| &it.name));
+            records.retain(|it| !is_glue(it) || hosts.contains(&it.name));
+        }
+        let lacks_hosts = (records.len() < wanted).then_some(Obstacle::HostsOnHold);
         let had = old.records.iter().filter(|it| is_glue(it)).count();
         let has_ns = old.has_ns() || records.iter().any(|it| it.rtype == Rtype::NS);
         let is_provider =
@@ -49,7 +56,7 @@ impl Sender {
         }
         let new = Domain { records: sorted(records), ..wish.clone() };
         if new.has_ns() || !wish.has_ns() {
-            let rest = (new != wish).then_some(Obstacle::BeyondRules);
+            let rest = lacks_hosts.or((new != wish).then_some(Obstacle::BeyondRules));
             return (new, rest);
         }
         (self.out_of_dns(old, new), Some(Obstacle::NoAllowedServer))
