@@ -29,7 +29,12 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     let (false_one, mut bytes) = (first_volume(4), fs::read(&kept).unwrap());
     bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
     fs::remove_file(&false_one).and_then(|()| fs::write(&false_one, bytes)).unwrap();
-    [1, 2].into_iter().for_each(|site| fs::remove_file(first_volume(site)).unwrap());
+    // A missing file would be fetched at once.
+    let emptied = [1, 2].map(first_volume);
+    for file in &emptied {
+        let empty = shell.folder.join("empty");
+        fs::write(&empty, "").and_then(|()| fs::rename(empty, file)).unwrap();
+    }
 
     let printed = shell.succeed("log ink.quill. --cluster cluster.json --since 1h");
     assert!(printed.contains("ink.quill. changed by r1\n  + ink.quill. 60 NS b.\n"), "{printed}");
@@ -49,6 +54,7 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
 
     // Bug H22.
+    emptied.iter().for_each(|it| fs::remove_file(it).unwrap());
     let files = fs::read_dir(cluster.site_dir(1).join("data/archive")).unwrap();
     let volumes = files.map(|it| it.unwrap().path()).filter(|it| !it.ends_with("draft"));
     let newest = volumes.max().unwrap();
@@ -68,7 +74,9 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
         wait_until(text, || {
             [1, 2, 3].into_iter().for_each(|site| drop(fs::remove_file(copy_at(site))));
             let told = shell.run(&format!("{command} --cluster cluster.json"));
-            told.0 == Some(code) && told.1.contains(text)
+            let is_told = told.0 == Some(code) && told.1.contains(text);
+            assert!(is_told || told.0 == Some(0) || command == "status", "{told:?}");
+            is_told
         });
     };
     once_lost("log ink.quill.", (2, "no site gives the changes until"));
@@ -90,5 +98,9 @@ fn in_an_outage_the_log_warns_that_the_latest_changes_may_be_missing() {
     wait_until("the survivors' leases have ended", || {
         let (code, printed) = shell.run("log --cluster cluster.json");
         code == Some(2) && printed.contains("too few sites vouch") && printed.contains("ink.quill.")
+    });
+    wait_until("the history of one name warns too", || {
+        let (code, printed) = shell.run("history ink.quill. --cluster cluster.json");
+        code == Some(2) && printed.contains("too few sites vouch") && printed.contains(" by r1")
     });
 }
