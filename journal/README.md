@@ -833,6 +833,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2094](bug-2094-restored-cluster-repeats-an-update.md): a cluster that was founded on a backup executed an old update again.
 - [Bug 2095](bug-2095-deletions-serve-queued-glue.md): at `memory_mb`, deletions made the zone grow.
 - [Bug 2096](bug-2096-serial-after-snapshots.md): the serial could fall after going back to snapshots.
+- [Bug 2100](bug-2100-fresh-freeze-is-refused.md): for six days after a thaw, a freeze that was proposed without the sites was refused.
+- [Bug 2101](bug-2101-backup-with-a-future-date.md): a backup with a future date locked all registrars out of the restored cluster.
+- [Bug 2102](bug-2102-history-blames-an-untouched-name.md): `history` listed orders about a name above that is no delegation.
+- [Bug 2103](bug-2103-undo-fails-at-a-name-on-hold.md): `undo` restored nothing of a held name whose host had been deleted.
+- [Bug 2104](bug-2104-damaged-volume.md): a damaged file of the archive is neither fetched again nor reported.
 - [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
 - [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
 - [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.

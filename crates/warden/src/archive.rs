@@ -187,6 +187,16 @@ mod tests {
         move || Ok(Room { free_bytes, needed_bytes: 0 })
     }
 
+    #[test]
+    #[should_panic(expected = "the damaged file stays")]
+    fn known_bug_2104_a_file_that_is_cut_short_keeps_the_whole_volume_out() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = path(dir.path(), new(1).0);
+        fs::write(&file, "who").unwrap();
+        add(dir.path(), new(1), b"whole", free(1 << 30)).unwrap();
+        assert!(fs::read(file).unwrap() == b"whole", "the damaged file stays");
+    }
+
     /// Bug H22.
     #[test]
     fn the_room_for_a_recovery_lies_within_the_half_that_stays_free() {
