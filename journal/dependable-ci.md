@@ -29,3 +29,9 @@ The other two still fail, and each has a test named `known_bug_h35_...`:
 - With 983000986, updates wait 7 s after a long outage. Disks had failed at three of four sites, whose replicas come back one after another.
 - With 983000891, an update waits 10 s beside a sound quorum. All clocks had been 26 hours behind for half a second, and one of four sites plays `false-time`. The honest chair draws complaints every 5 s.
   We first took this seed for mended, from one run of another build. After [a change of timing](timetable.md) it showed with 23 and 24 ms between the sites, and not with 22 or 25 to 28, so its test now tries sixteen delays.
+
+## A lower limit that depended on luck
+
+After [that change of timing](timetable.md), `nor_does_that_registrar_make_denials_wait` failed because no denial had waited, where it wants 1 to 30 in a thousand.
+The run asks all sites together every 50 ms, and the serial rises about twice, with a fence of 25 ms. So only up to three rounds of queries wait, and a run can miss every fence.
+Of seeds 1 to 32, two had no wait before the change and ten after it, and none had over 25 in a thousand. The test now runs seeds 1 to 4. Each must keep the upper limit, and one must show a wait.

@@ -508,15 +508,19 @@ fn a_registrar_that_keeps_changing_others_nsec3_records_makes_no_referral_wait()
     assert!((5 * 25 + 10..=6 * 25 + 40).contains(&saved_max_ms), "{:?}", outcome.figures);
 }
 
-/// With a period the serial holds few denials up, so this shows what the neighbour adds.
+/// With a period the serial holds few denials up, so this shows what the neighbour adds. The lower limit
+/// shows that waits are counted. One run can miss both ticks: it asks every 50 ms, and a fence lasts 25.
 #[test]
 fn nor_does_that_registrar_make_denials_wait() {
     let trial =
         Trial { neighbour: 23.try_into().ok(), updates: 20, seconds: 6, ..Trial::default() };
-    let play = || sim::measure(1, apart(25), trial, Plan::default());
-    let outcome = sim::ticks::with_period(septet_ledger::SerialPeriod(3_000), play);
-    assert_eq!(outcome.violation, None);
-    assert!((1..=30).contains(&outcome.figures.denials_waited_permille), "{:?}", outcome.figures);
+    let waited_permille = [1, 2, 3, 4].map(|seed| {
+        let play = || sim::measure(seed, apart(25), trial.clone(), Plan::default());
+        let outcome = sim::ticks::with_period(septet_ledger::SerialPeriod(3_000), play);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        outcome.figures.denials_waited_permille
+    });
+    assert!((1..=30).contains(waited_permille.iter().max().unwrap()), "{waited_permille:?}");
 }
 
 #[test]
