@@ -522,7 +522,7 @@ impl Mirror {
     /// Takes a sealed `claim` as evidence, if it has the mirror's roster.
     fn note_seal(&self, state: &mut State, claim: &Claim) {
         if state.voices.roster().is_some_and(|it| it.summary.seal.claim.roster == claim.roster) {
-            let by_uptime_ms = self.booted_ms + (self.node.uptime)().as_millis() as u64;
+            let by_uptime_ms = self.booted_ms + self.node.uptime_ms();
             let age_ms = claim
                 .time_ms
                 .abs_diff(self.node.date_ms())

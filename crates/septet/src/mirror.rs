@@ -186,7 +186,8 @@ fn serve() -> Result<()> {
         warn!("this mirror is confined like a replica, and here {}", gap.warning());
     }
     let (cluster, uptime) = (Arc::new(Cluster::new(genesis)?), Arc::new(septet_server::uptime));
-    let node = Node::new(cluster, config.site, uptime, Arc::new(SystemTime::now))?;
+    let mut node = Node::new(cluster, config.site, uptime, Arc::new(SystemTime::now))?;
+    node.since_boot = Arc::new(septet_server::since_boot);
     let mut mirror = Mirror::new(node, &SigningKey::from_bytes(&key), config.replica);
     mirror.booted_ms = booted_ms;
     mirror.node.clock_way.get_or_init(|| way);

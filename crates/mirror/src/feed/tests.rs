@@ -281,6 +281,22 @@ fn a_date_that_is_held_back_keeps_no_seal_recent() {
     });
 }
 
+/// Bug 2117. No time daemon corrects the clock of the leases, so it may gain minutes in a year.
+#[test]
+fn an_uptime_that_has_gained_on_the_date_ages_no_seal() {
+    with_site(1, async |site| {
+        let Node { cluster, date, since_boot, uptime, .. } =
+            node(&site.ctx, &site.feed.node.cluster);
+        let gained = Arc::new(move || uptime() + 320 * SECOND);
+        let mut node = Node::new(cluster, 1, gained, date).unwrap();
+        node.since_boot = since_boot;
+        let booted_ms = node.date_ms() - node.uptime_ms();
+        let mut mirror = Mirror::new(node, &key(1), address());
+        mirror.booted_ms = booted_ms;
+        assert!(site.run(mirror).await.serves());
+    });
+}
+
 /// Bug 758. The thief keeps only the successor from the mirror.
 #[test]
 fn new_seals_do_not_prolong_an_identity_that_they_have_replaced() {

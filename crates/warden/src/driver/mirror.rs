@@ -177,7 +177,7 @@ impl Warden {
         });
         let (for_successor, bequest) = io::pipe()?;
         let booted =
-            UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(septet_server::uptime());
+            UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(septet_server::since_boot());
         self.handout.booted_ms = self.handout.booted_ms.max(booted.as_millis() as u64);
         let handout = MirrorHandout {
             inheritance: inheritance.as_ref().map(AsRawFd::as_raw_fd),
