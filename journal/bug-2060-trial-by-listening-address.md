@@ -8,6 +8,6 @@
 
 **Fix.** `warden/src/trial.rs` has the one test: all sites of the genesis file are on loopback. `site init` has no such file yet, so it goes by the site's own card, and `site join` checks again.
 
-**Cost.** Such a site now meets the checks of any real one. A trial that listens on all addresses is spared them.
+**Cost.** Such a site now meets the checks of any real one. The rule also spared a site that had been moved off loopback, which is [bug 2115](bug-2115-moved-trial.md).
 
 **Tests.** Three tests had made a trial's site real by its `peer_listen`. They now found a cluster with one site beyond loopback, and check a site that is on it: `a_site_does_not_start_without_a_sandbox_unless_its_administrator_allows_that`, `a_site_that_has_its_witness_in_memory_fails_its_check_and_reports_that_and_votes` and `a_site_takes_the_folder_under_its_witness_for_none_and_votes_again_when_that_is_mounted`.

@@ -37,7 +37,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         let path = folder.genesis_file();
         ensure!(joined == *genesis, "{} has changed: restore it", path.display());
     }
-    let is_trial = crate::trial::is_trial(&genesis.sites);
+    let is_trial = config.is_trial(&genesis.sites);
     crate::volumes::check_durable(folder, is_trial)?;
     crate::volumes::check_access(folder)?;
     let token_warnings = handout.site_key(folder)?.test()?;

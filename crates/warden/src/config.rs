@@ -134,11 +134,15 @@ impl Config {
         crate::check::check_addresses(self, good.as_ref().and_then(Handout::card))
     }
 
+    /// Whether the site is part of a trial on one machine, with these `sites` in its genesis file.
+    pub fn is_trial(&self, sites: &[SiteCard]) -> bool {
+        crate::trial::is_trial(sites, self.peer_listen)
+    }
+
     /// Whether this machine may stand still with its clocks while others of the `sites` run. Sites on
     /// loopback share one kernel, and so stop together.
     pub fn may_be_paused(&self, sites: &[SiteCard]) -> bool {
-        self.timekeeper.is_some()
-            || !self.never_paused.unwrap_or_else(|| crate::trial::is_trial(sites))
+        self.timekeeper.is_some() || !self.never_paused.unwrap_or_else(|| self.is_trial(sites))
     }
 
     /// Those of the site in `folder`, which is one of `sites`.
@@ -146,7 +150,7 @@ impl Config {
         ClockSettings {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
-            is_trial: crate::trial::is_trial(sites),
+            is_trial: self.is_trial(sites),
             has_missed_a_pause: folder.missed_pause().read().may_be_present(),
         }
     }
@@ -193,6 +197,8 @@ mod tests {
         let judge = |sites: &[SiteCard]| configs.each_ref().map(|it| it.may_be_paused(sites));
         sites.iter_mut().for_each(|card| card.host = [127, 0, 0, card.id].into());
         assert_eq!(judge(&sites), [false, false, true, true]);
+        let moved = Config { peer_listen: [192, 0, 2, 1].into(), ..configs[0].clone() };
+        assert!(moved.may_be_paused(&sites), "it has left the machine of its founding");
         sites[6].host = [192, 0, 2, 7].into();
         assert_eq!(judge(&sites), [true, false, true, true]);
     }

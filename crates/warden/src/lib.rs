@@ -55,5 +55,4 @@ pub use segments::Keeper;
 pub use site_dir::Folder;
 pub use site_key::SiteKey;
 pub use stderr::Stderr;
-pub use trial::is_trial;
 pub use volumes::{check as check_volumes, check_durable};

@@ -158,7 +158,7 @@ impl MirrorConfig {
         crate::ClockSettings {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
-            is_trial: crate::trial::is_trial(&genesis.sites) && self.replica.ip().is_loopback(),
+            is_trial: crate::trial::is_trial(&genesis.sites, self.replica.ip()),
             has_missed_a_pause: false,
         }
     }

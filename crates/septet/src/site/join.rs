@@ -129,7 +129,7 @@ pub(super) fn check_witness(folder: &Folder, config: &Config, genesis: &Genesis)
     WitnessFile::check_new(
         &dir,
         folder,
-        septet_warden::is_trial(&genesis.sites),
+        config.is_trial(&genesis.sites),
         config.may_be_paused(&genesis.sites),
     )
 }
@@ -137,7 +137,7 @@ pub(super) fn check_witness(folder: &Folder, config: &Config, genesis: &Genesis)
 /// Stores the zone and the books, and then the genesis, whose presence says that the site has joined.
 pub(crate) fn install(folder: &Folder, genesis: &Genesis, tries: [&Trie; 2]) -> Result<()> {
     let config = Config::load(folder)?;
-    septet_warden::check_durable(folder, septet_warden::is_trial(&genesis.sites))?;
+    septet_warden::check_durable(folder, config.is_trial(&genesis.sites))?;
     check_witness(folder, &config, genesis)?;
     septet_warden::check_routes(config.id, &Vec::from_iter(&genesis.sites))?;
     let _owner = files::AsOwner::of(folder.path())?;

@@ -83,6 +83,22 @@ fn nor_with_one_that_its_disk_or_memory_holds_or_that_a_restored_kernel_would_mi
     }
 }
 
+/// Bug 2115. A replacement on another machine has such a genesis file too.
+#[test]
+fn a_site_that_is_founded_on_loopback_may_have_its_witness_in_memory_only_while_it_listens_there() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut up = machine.up(&format!("--dir c --sites 4 --port {} --refresh off", ports.base));
+    up.stop(nix::sys::signal::SIGTERM);
+    machine.shell(&format!(
+        "mv c/witnesses/* {0}; rmdir c/witnesses; ln -s {0} c/witnesses
+         sed -i 's/^peer_listen.*/peer_listen = \"0.0.0.0\"/' c/site-1/site.toml",
+        memory.path().display()
+    ));
+    machine.succeed("site check --dir c/site-2");
+    machine.fail("site check --dir c/site-1", "lies in memory");
+}
+
 /// Sites 1 to 3 are just a quorum. They listen on loopback, but site 4 does not, so they are no trial.
 #[test]
 fn a_site_that_has_its_witness_in_memory_fails_its_check_and_reports_that_and_votes() {

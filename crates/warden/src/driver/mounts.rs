@@ -161,7 +161,7 @@ impl Warden {
         volumes::check(folder)?;
         volumes::check_durable(
             folder,
-            crate::trial::is_trial(&self.releases.cluster().genesis.sites),
+            self.releases.newest().config.is_trial(&self.releases.cluster().genesis.sites),
         )?;
         folder.incarnations()
     }

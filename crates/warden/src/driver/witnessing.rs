@@ -65,7 +65,7 @@ impl Warden {
     pub(super) fn lack_of_witness(&self) -> Option<Problem> {
         let config = &self.releases.newest().config;
         let is_excused =
-            config.no_witness || crate::trial::is_trial(&self.releases.cluster().genesis.sites);
+            config.no_witness || config.is_trial(&self.releases.cluster().genesis.sites);
         let text = "a restore of its disk can lose saved updates: set `witness` in site.toml and \
                     restart its warden, or set `no_witness = true`. See docs/witness.md";
         (!is_excused && !self.witness.is_on_disk())

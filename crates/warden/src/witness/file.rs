@@ -29,11 +29,8 @@ impl WitnessFile {
         // A machine that replaces the site may be given the same volume, and counts from 1 again.
         let owner = Sha256::digest([cluster.id, folder.public_key()?].concat());
         let path = dir.join(format!("site-{}-{}", config.id, hex::encode(&owner[..8])));
-        let place = Place {
-            path,
-            site: folder.clone(),
-            is_trial: crate::trial::is_trial(&cluster.genesis.sites),
-        };
+        let place =
+            Place { path, site: folder.clone(), is_trial: config.is_trial(&cluster.genesis.sites) };
         let may_be_paused = config.may_be_paused(&cluster.genesis.sites);
         Ok(Some(Self { place, may_be_paused, is_in_this_process: false }))
     }

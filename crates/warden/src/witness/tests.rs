@@ -41,6 +41,14 @@ pub(super) fn site_with_witness(
     place: &str,
     host: &str,
 ) -> (tempfile::TempDir, WitnessFile, Record) {
+    site_listening_at("127.0.0.1", place, host)
+}
+
+fn site_listening_at(
+    listen: &str,
+    place: &str,
+    host: &str,
+) -> (tempfile::TempDir, WitnessFile, Record) {
     let (dir, (cluster, watermark)) = (tempfile::tempdir().unwrap(), founded());
     let mut genesis = cluster.genesis.clone();
     for card in &mut genesis.sites {
@@ -56,7 +64,7 @@ pub(super) fn site_with_witness(
     fs::write(dir.path().join("site/warden/site.key"), [1; 32]).unwrap();
     let rest = "id = 1\ndns_listen = []\nhttp_listen = '127.0.0.1:1'";
     let config: Config =
-        toml::from_str(&format!("{rest}\npeer_listen = '127.0.0.1'\nwitness = '{place}'")).unwrap();
+        toml::from_str(&format!("{rest}\npeer_listen = '{listen}'\nwitness = '{place}'")).unwrap();
     let file = WitnessFile::of(&Folder::new(dir.path().join("site")), &config, &cluster).unwrap();
     let file = file.unwrap().in_this_process();
     let mut record = Record::default();
@@ -173,10 +181,14 @@ fn the_next_warden_knows_what_the_last_one_was_told() {
 
 #[test]
 fn a_witness_that_a_snapshot_would_restore_confirms_no_disk() {
-    let places =
-        [("data", "127.0.0.1", "own folder"), ("../witness", "192.0.2.1", "own file systems")];
-    for (place, host, objection) in places {
-        let (_dir, file, record) = site_with_witness(place, host);
+    let places = [
+        ("127.0.0.1", "data", "127.0.0.1", "own folder"),
+        ("127.0.0.1", "../witness", "192.0.2.1", "own file systems"),
+        // Bug 2115. It has replaced a site of a cluster that was founded on loopback.
+        ("192.0.2.1", "../witness", "127.0.0.1", "own file systems"),
+    ];
+    for (listen, place, host, objection) in places {
+        let (_dir, file, record) = site_listening_at(listen, place, host);
         assert!(file.check().unwrap_err().to_string().contains(objection));
         let witness = Witness::start(Some(file));
         assert_eq!(record_of(&witness), record.without_confirmations());
