@@ -21,6 +21,11 @@ const DRIFT_DIVISOR: u32 = 50;
 const TOLERANCE: Duration = Duration::from_millis(2);
 /// However long the clock was not read, drift explains no more.
 const MAX_DRIFT: Duration = Duration::from_millis(3);
+/// A smaller leap is no lost time. A clock that is slewed makes many.
+const MIN_LEAP: Duration = Duration::from_millis(100);
+/// Nor is one that follows so many others within [`KEPT`]. Lost time holds a site's grants up, and a
+/// clock that keeps leaping would end them for good.
+const MAX_LEAPS: usize = 2;
 
 /// The outside clock showed `time` at some moment between two uptimes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,6 +88,8 @@ pub struct Readings {
     latest: Option<Reading>,
     agreement: Option<Agreement>,
     lost: Duration,
+    /// When the last leaps were read, the earliest first.
+    leapt_at: [Option<Duration>; MAX_LEAPS],
 }
 
 impl Readings {
@@ -93,7 +100,7 @@ impl Readings {
             self.agreement.replace(agreement).filter(|it| it.since != agreement.since)
         {
             let leap_ns = u64::try_from(agreement.least_ns - old.most_ns).unwrap_or(0);
-            self.lost = self.lost.saturating_add(Duration::from_nanos(leap_ns));
+            self.note_leap(Duration::from_nanos(leap_ns), agreement.since);
         }
         if self.latest.is_none_or(|it| it.began <= reading.began) {
             self.latest = Some(reading);
@@ -109,7 +116,18 @@ impl Readings {
         while self.past.pop_front_if(|it| it.ended + KEPT < reading.ended).is_some() {}
     }
 
+    fn note_leap(&mut self, leap: Duration, now: Duration) {
+        if leap < MIN_LEAP {
+            return;
+        }
+        if self.leapt_at[0].replace(now).is_none_or(|at| at + KEPT < now) {
+            self.lost = self.lost.saturating_add(leap);
+        }
+        self.leapt_at.rotate_left(1);
+    }
+
     /// The sum of the leaps by which the outside clock has gained, as in a pause or a step forward.
+    /// Those of a clock that keeps leaping are left out.
     pub fn lost(&self) -> Duration {
         self.lost
     }
@@ -230,6 +248,23 @@ mod tests {
                 all.lost().as_millis()
             });
         assert_eq!(lost_ms, [0, 0, 5_000, 5_000, 7_000]);
+    }
+
+    /// Bug 2116. Two servers take turns, or one gains at each reading.
+    #[test]
+    fn a_clock_that_keeps_leaping_loses_no_more_time_until_it_has_been_steady() {
+        let erratic: [fn(u32) -> u32; 2] = [|turn| 2_000 * (turn % 2), |turn| 2_000 * turn];
+        for offset_ms in erratic {
+            let mut all = Readings::default();
+            let mut lost_ms = |turn: u32, offset_ms: u32| {
+                let (began, resolution) = (100 * turn * MS, Duration::ZERO);
+                all.note(Reading { began, time: began + offset_ms * MS, ended: began, resolution });
+                all.lost().as_millis()
+            };
+            assert_eq!((0..=300).map(|turn| lost_ms(turn, offset_ms(turn))).max(), Some(4_000));
+            assert_eq!((301..500).map(|turn| lost_ms(turn, offset_ms(300))).max(), Some(4_000));
+            assert_eq!(lost_ms(500, offset_ms(300) + 5_000), 9_000);
+        }
     }
 
     #[test]
