@@ -891,6 +891,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2061](bug-2061-images-from-before-the-first-start.md): images from before the first start began the cluster again.
 - [Bug 2062](bug-2062-room-and-roster-after-a-pause.md): after a pause, a site told an old room in a quota, and trusts its roster for too long.
 - [Bug 2063](bug-2063-mirror-whose-date-is-held-back.md): a thief could keep a mirror by holding its date back.
+- [Bug 2115](bug-2115-moved-trial.md): a cluster that was moved off loopback stayed a trial.
+- [Bug 2116](bug-2116-timekeeper-that-keeps-leaping.md): a timekeeper that kept leaping ended all leases.
+- [Bug 2117](bug-2117-mirror-ages-seals-by-a-raw-clock.md): a mirror that had run for weeks took every seal for an old one.
+- [Bug 2118](bug-2118-parallel-updates-went-one-by-one.md): between near sites, parallel updates went one at a time.
 - [Bug 2085](bug-2085-candidate-gives-up-before-it-asks.md): a candidate refused queries for lack of a lease that it had not yet asked for.
 - [Bug 2035](bug-2035-follow-agrees-with-a-stale-copy.md): `follow` agreed with its own stale copy, and then undid a release or a takedown.
 - [Bug 2036](bug-2036-retire-key-credits-a-stray-banner.md): `retire-key` credited a reply to the server of an earlier banner.

@@ -5,7 +5,7 @@
 **The room.** A site told it while its grants seemed to last. It now does so only if the lease covers the update's arrival as it would a query's: on a machine that may be paused, five sites must have been asked since.
 That needs no outside clock. The test is `a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome`.
 
-**Cost.** Between near sites, an update can be saved before the next renewal of the leases. Its outcome then comes without the room, and its sender keeps to the last room that it has heard.
+**Cost.** Between near sites, an update can be saved before the next renewal of the leases. Its outcome then comes without the room, and its sender keeps to the last room that it has heard. A new sender has heard none, which is [bug 2118](bug-2118-parallel-updates-went-one-by-one.md).
 
 **Our first fix caused a bug.** A leader read the same value to decide when to raise an old level, so a cluster of machines that may be paused stayed at its level until the first update. `nor_does_one_in_the_packed_segments_of_82180db4` showed that. The raise now has a value of its own.
 

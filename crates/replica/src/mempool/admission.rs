@@ -70,6 +70,9 @@ impl Mempool {
             owner: None,
             sender,
         };
+        if waiter.wants_signature {
+            self.want_lease(waiter.asked_at);
+        }
         let update = Unchecked { bytes: enclosed.unwrap_or(bytes), waiter: Some(waiter) };
         let mut batch = self.unchecked.lock();
         batch.bytes += update.bytes.len();

@@ -68,6 +68,8 @@ pub use held::Held;
 pub use owed::Chair;
 pub use raise::bar_in;
 
+/// For so long after an outcome has lacked the room, updates [ask for a lease](Mempool::want_lease).
+const LEASE_WANTED_FOR: Duration = Duration::from_secs(1);
 const MAX_MANDATES: usize = 64;
 const MAX_GOSSIP_BYTES: usize = 256 << 10;
 /// More than fit in so many bytes, as each has a signature.
@@ -109,6 +111,10 @@ pub struct Mempool {
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
     /// When its grants end, by its own clock.
     granted_until: Mutex<Duration>,
+    /// Its demand makes the publisher ask the peers at once.
+    views: septet_server::Exposed,
+    /// See [`Self::want_lease`].
+    wants_leases_until: Mutex<Duration>,
 }
 
 impl Mempool {
@@ -118,6 +124,7 @@ impl Mempool {
         dates: Arc<Dates>,
         disk_fault: Reader<Option<CannotVote>>,
         ack_signer: Arc<AckSigner>,
+        views: septet_server::Exposed,
     ) -> Self {
         let (pool, checking, max_state_bytes, rooms) = Default::default();
         Self {
@@ -134,6 +141,8 @@ impl Mempool {
             max_state_bytes,
             rooms,
             granted_until: Mutex::default(),
+            views,
+            wants_leases_until: Mutex::default(),
         }
     }
 
@@ -165,12 +174,25 @@ impl Mempool {
         self.stock.lock().note_lease(view.lease_until, view.fenced, self.node.meter.now());
     }
 
+    /// Between near sites that may be paused, an update is saved before the next renewal of the leases
+    /// covers it, and a sender that hears of no room sends one update at a time. So once that has
+    /// happened, an update that has `arrived` has the peers asked at once, as a query does.
+    fn want_lease(&self, arrived: Duration) {
+        if arrived < *self.wants_leases_until.lock() {
+            self.views.demand().raise(arrived);
+        }
+    }
+
     /// Rule: the room is told only under a lease, and from the newest version. So it follows all that was
     /// acknowledged before the sender asked, even if this update was saved long before.
     fn room_teller(&self) -> impl FnMut(&Waiter, Answer) -> Option<Room> {
         let ((rooms, lease_until), mut last) = (self.rooms.lock().clone(), None);
+        let granted_until = *self.granted_until.lock();
         move |waiter, answer| {
             let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
+            if lease_until < waiter.asked_at && waiter.asked_at < granted_until {
+                *self.wants_leases_until.lock() = self.node.meter.now() + LEASE_WANTED_FOR;
+            }
             let rooms = rooms.as_ref().filter(|_| waiter.asked_at <= lease_until)?;
             last.take_if(|(of, _)| *of != owner);
             let find = || Room::of(rooms.bytes(owner)).with_deletions(rooms.deletions(owner));

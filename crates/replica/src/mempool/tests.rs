@@ -884,6 +884,24 @@ fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() 
     assert_eq!(told(), Some(0), "the others may have acknowledged what it has only fenced");
 }
 
+/// Bug 2118.
+#[test]
+fn after_an_outcome_that_came_before_its_lease_an_update_has_the_peers_asked_at_once() {
+    let (log, mempool) = (Log::serving(1, 1), crate::Replica::for_test_at(0, START).mempool);
+    let asks = |id| {
+        submit(&mempool, acknowledgment::enclose(&ordinary(&log, 1, id), 0).into());
+        mempool.views.demand().latest() == START
+    };
+    let tell = |lease_until| {
+        mempool.note_lease(&View { lease_until, granted_until: 2 * START, ..View::default() });
+        mempool.room_teller()(&Waiter { owner: Some(Owner(1)), ..waiter(true) }, Ok(Ok(())));
+    };
+    tell(START);
+    assert!(!asks(0), "the renewals suffice");
+    tell(START / 2);
+    assert!(asks(1), "its sender would go on one update at a time");
+}
+
 #[test]
 fn the_sender_of_an_update_that_is_crowded_out_is_told_why_and_may_send_it_again() {
     let (mut log, mempool) = (Log::serving(1, 1), mempool());

@@ -138,9 +138,15 @@ impl Replica {
         ));
         let ack_signer = Arc::new(AckSigner::new(node(), chain().stored.clone(), keyring.clone()));
         let disk_fault = gate.disk_fault().clone();
-        let mempool =
-            Arc::new(Mempool::new(node(), chain(), dates.clone(), disk_fault, ack_signer.clone()));
         let (findings, exposed) = (Arc::<Findings>::default(), Exposed::default());
+        let mempool = Arc::new(Mempool::new(
+            node(),
+            chain(),
+            dates.clone(),
+            disk_fault,
+            ack_signer.clone(),
+            exposed.clone(),
+        ));
         let outage = Arc::new(OutageState::new(
             node(),
             chain(),
