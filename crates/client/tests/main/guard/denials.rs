@@ -57,6 +57,18 @@ async fn a_denial_in_doubt_gets_the_newest_soa_that_the_sites_have_sealed_or_tha
 }
 
 #[tokio::test]
+async fn a_denial_in_doubt_gets_no_newer_soa_that_only_liars_may_have_exposed() {
+    let stage = Stage::new(&SITES);
+    let guard = stage.guard(Mode::Fresh, &SITES).await;
+    assert_eq!(serial(&guard).await, Fresh(10));
+    for (site, height) in [(1, 12), (2, 12), (3, 10)] {
+        stage.show(site, in_outage(version(height, 10), false));
+    }
+    assert_eq!(ask(&guard, "none.quill.", Rtype::A).await, Marked(10));
+    assert!(guard.flushed_floor() <= 10);
+}
+
+#[tokio::test]
 async fn a_serial_that_only_the_seal_has_shown_does_not_fall_in_a_denial() {
     let stage = Stage::new(&SITES);
     let guard = stage.guard(Mode::Fresh, &SITES).await;
