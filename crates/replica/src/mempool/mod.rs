@@ -111,7 +111,7 @@ pub struct Mempool {
     rooms: Mutex<(Option<Arc<Rooms>>, Duration)>,
     /// When its grants end, by its own clock.
     granted_until: Mutex<Duration>,
-    /// Its demand makes the publisher ask the peers at once.
+    /// What the queries see. It has the outside clock or the peers asked at once.
     views: septet_server::Exposed,
     /// See [`Self::want_lease`].
     wants_leases_until: Mutex<Duration>,
@@ -176,10 +176,10 @@ impl Mempool {
 
     /// Between near sites that may be paused, an update is saved before the next renewal of the leases
     /// covers it, and a sender that hears of no room sends one update at a time. So once that has
-    /// happened, an update that has `arrived` has the peers asked at once, as a query does.
+    /// happened, an update that has `arrived` has the outside clock or the peers asked at once, as a query does.
     fn want_lease(&self, arrived: Duration) {
         if arrived < *self.wants_leases_until.lock() {
-            self.views.demand().raise(arrived);
+            self.views.want(arrived);
         }
     }
 
@@ -188,6 +188,8 @@ impl Mempool {
     fn room_teller(&self) -> impl FnMut(&Waiter, Answer) -> Option<Room> {
         let ((rooms, lease_until), mut last) = (self.rooms.lock().clone(), None);
         let granted_until = *self.granted_until.lock();
+        // Only the view of the queries shows how far an outside clock has confirmed the grants.
+        let lease_until = lease_until.max(self.views.view().lease_until.min(granted_until));
         move |waiter, answer| {
             let owner = waiter.owner.filter(|_| !is_for_stranger(answer))?;
             if lease_until < waiter.asked_at && waiter.asked_at < granted_until {

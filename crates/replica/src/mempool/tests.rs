@@ -884,6 +884,22 @@ fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() 
     assert_eq!(told(), Some(0), "the others may have acknowledged what it has only fenced");
 }
 
+/// Bug 2140.
+#[test]
+fn an_outside_clock_lets_the_room_be_told_as_far_as_the_grants_last() {
+    let (log, mempool) = (Log::serving(1, 1), crate::Replica::for_test_at(0, START).mempool);
+    mempool.note_rooms(rooms(&log));
+    let is_told = |granted_until, clocked_until| {
+        mempool.note_lease(&View { lease_until: START / 2, granted_until, ..View::default() });
+        mempool.views.publish(View { lease_until: clocked_until, ..View::default() });
+        let waiter = Waiter { owner: Some(Owner(1)), ..waiter(true) };
+        mempool.room_teller()(&waiter, Ok(Ok(()))).is_some()
+    };
+    assert!(is_told(START, START));
+    assert!(!is_told(START, START / 2), "the machine may have been paused");
+    assert!(!is_told(START / 2, START), "its grants have ended");
+}
+
 /// Bug 2118.
 #[test]
 fn after_an_outcome_that_came_before_its_lease_an_update_has_the_peers_asked_at_once() {
