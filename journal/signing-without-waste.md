@@ -108,7 +108,7 @@ The check is against faults. No liar has a part in the points, and none knows th
 What the old check found and this one can miss takes two or more wrong points in one lane, with different errors that happen to cancel under those weights.
 
 For P-256, AWS-LC made each point and checked it by a second product. The comb of 43 additions has the same checksum, taken from the bytes to be sent. The lanes' sums are joined with powers of 5, and AWS-LC multiplies the one scalar,
-so the second calculation shares no code with the first. There one error that recurs with both signs, in several lanes, could cancel too. Batches of up to three stay with AWS-LC. The tests of constant time step through the comb, the inversion and the encoding, for both sets of instructions.
+so the second calculation shares no code with the first. There one error that recurs with both signs, in several lanes, could cancel too. A model that wrote none of the code found four such errors of nonces, so the two derivations are also compared directly. Batches of up to three stay with AWS-LC. The tests of constant time step through the comb, the inversion and the encoding, for both sets of instructions.
 
 ## One equation for each lane
 

@@ -19,9 +19,9 @@ const MIN_FOR_LANES: usize = 4;
 /// Gives nothing if two calculations differ.
 pub(super) fn make(share: &Share, inputs: &[[u8; 32]], simd: Option<Simd>) -> Option<Vec<Encoded>> {
     let [nonces, again] = share.seeds.each_ref().map(|seeds| seeds.nonces::<P256>(inputs, simd));
+    bool::from(nonces.ct_eq(&again)).then_some(())?;
     let Some(simd) = simd.filter(|_| inputs.len() >= MIN_FOR_LANES) else {
-        let points = nonces.iter().map(|nonce| encoded_multiple(nonce).1).collect();
-        return bool::from(nonces.ct_eq(&again)).then_some(points);
+        return Some(nonces.iter().map(|nonce| encoded_multiple(nonce).1).collect());
     };
     let secrets = Zeroizing::new(Vec::from_iter(nonces.iter().map(P256::scalar_to_bytes)));
     let points = simd.p256().times_base(&secrets);
