@@ -80,7 +80,8 @@ The rest of this page lists [all decisions by subject](#all-decisions), the [fai
 - [signing-a-range](signing-a-range.md): a congestion window of batches for the first signing, urgent renewals and rollovers.
 - [streaming](streaming.md): cold recoveries, exports and mirrors that do not hold the zone.
 - [follow](follow.md): following a hidden primary, with two copies on disk and no record of updates under way.
-- [figures-of-0-3-0](figures-of-0-3-0.md): every run behind the published figures, and each target as met, missed or not measured.
+- [figures-of-0-3-0](figures-of-0-3-0.md): the runs with the first stable leader, and each target of that time.
+- [cost-at-level-10](cost-at-level-10.md): what the last work on speed gained, each target as met or missed, and what stands in the way.
 - [figures-with-the-stable-leader](figures-with-the-stable-leader.md): updates against 0.2.0 on one machine, and the targets that they miss.
 - [check-of-links-and-the-chair](check-of-links-and-the-chair.md): two gaps closed, the worst attacks on the map, and which changed tests are weaker.
 - [all-at-once](all-at-once.md): one recorded scene from 0.2.0 through every feature, the bugs that it found in `follow`, and five new fuzz targets.
@@ -895,6 +896,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2116](bug-2116-timekeeper-that-keeps-leaping.md): a timekeeper that kept leaping ended all leases.
 - [Bug 2117](bug-2117-mirror-ages-seals-by-a-raw-clock.md): a mirror that had run for weeks took every seal for an old one.
 - [Bug 2118](bug-2118-parallel-updates-went-one-by-one.md): between near sites, parallel updates went one at a time.
+- [Bug 2140](bug-2140-acknowledgments-disagree-on-the-room.md): on the map, acknowledgments disagreed on the room in a quota.
+- [Bug 2141](bug-2141-out-of-memory-at-160-million.md): with 160 million names, a recovery can use up 32 GB.
+- [Bug 2142](bug-2142-chair-falls-behind-a-backlog.md): an honest chair can lose its seat behind a backlog.
 - [Bug 2085](bug-2085-candidate-gives-up-before-it-asks.md): a candidate refused queries for lack of a lease that it had not yet asked for.
 - [Bug 2035](bug-2035-follow-agrees-with-a-stale-copy.md): `follow` agreed with its own stale copy, and then undid a release or a takedown.
 - [Bug 2036](bug-2036-retire-key-credits-a-stray-banner.md): `retire-key` credited a reply to the server of an earlier banner.

@@ -7,7 +7,7 @@
 **Cause.** A site that may be paused tells the room in a quota only if its peers were asked after the update had arrived. Near sites save an update before the next renewal of the leases, so the outcome had no room.
 We had thought that the sender keeps to the last room that it has heard. But a new sender has heard none, and so sends each update alone. Trials are never paused, so no test saw it.
 
-**Fix.** For a second after an outcome has lacked the room for that reason, each update that wants a signed outcome has the peers asked at once, as a query does (`Mempool::want_lease`).
+**Fix.** For a second after an outcome has lacked the room for that reason, each update that wants a signed outcome has the peers asked at once, as a query does (`Mempool::want_lease`). Since [bug 2140](bug-2140-acknowledgments-disagree-on-the-room.md) an outside clock is asked first.
 
 **Not chosen.** Asking for every update. Distant sites do not need that, and would pay for it in packets.
 

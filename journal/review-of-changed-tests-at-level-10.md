@@ -113,3 +113,19 @@ Those that the tables above do not name are here.
 | K100: honest chairs fall, and stay away | **In part.** `an_honest_chair_keeps_its_seat_as_packet_loss_begins_under_load` shows one trigger, and seeds 1 to 4 lost no view. `a_better_chair_that_is_off_the_bench_...` shows the return. Nothing shows a start of all sites, or 6,000 updates at once. The deputy still loses its lease |
 | K101: late updates and refusals on busy cores | **Not shown.** [On free cores](check-of-0-3-0.md#on-free-cores) most were gone, but restarts of both seats still took 2.58 s. Nothing explains the stall of 25 s, or the missing `replica.pid` |
 | K102: ported tests are weaker | The plans, races, loads and deeds are as strict again. Its other items are in [the table of open ones](#weaker-than-at-82180db4-and-open) |
+
+## The changes from cff48015 on
+
+Three models that wrote none of the code read the tests that changed with the fixes of history, orders, witnesses and leases, and with the work on cost. They ran only the last row's scene. The others were as strict as before, or stricter.
+
+| Test | Finding | Now |
+|---|---|---|
+| Bug 864's test of `history` in an outage | It was removed with its function, and nothing took its place | `in_an_outage_the_log_warns_...` checks `history` too |
+| `old_changes_outlast_recoveries_...` | It retried past a wrong status, and no longer made sure that one site alone has the volume | Both are back |
+| Four tests of witnesses and the sandbox | They had dropped a site beyond loopback under a genesis file on loopback, which was [bug 2115](bug-2115-moved-trial.md) | That case is back |
+| `a_denial_in_doubt_gets_the_newest_soa_...` | It had lost the case of an SOA that is not to be taken | That has a test of its own |
+| `known_bug_176_a_denial_in_doubt_shows_no_old_serial` | Only its comment has the serial 13, so it fails for any SOA | **Not mended** |
+| `known_bug_h35_..._all_clocks_were_wrong_...` | It had dropped its seed's own delays, which still show the bug | They are back |
+
+`nor_does_that_registrar_make_denials_wait` was checked by a model that did not change it. Its upper limit, which is the promise, now holds for four seeds in place of one. Its lower limit only shows that waits are counted, and one seed of the four may meet it.
+The repairs in the last column have had no check of their own.

@@ -214,7 +214,7 @@ In both attacks the slowest updates came in the attack's first seconds. In the s
 That is 2.9 times the limit. The machines computed on 5.9 to 6.6 cores, sent 22 MB a second, or 45 at the chair, and had their disks busy for 6 to 8% of the time.
 Frankfurt and London lost 0.7 and 0.8 cores to their hosts, fell behind, and did not catch up before the peak ended. So every quorum needed Sydney, and Dallas was the chair since Washington had been benched at the restart.
 
-## What stands in the way
+## What stood in the way at 6fc5fd87
 
 - **At 300 a second** the median is 1.2 times the limit [on one machine](figures-of-0-3-0.md), and 1.45 times at 160 million names under the query load. The rest is the wait for the next block, the round for signature shares, and releases.
 - **At 10,000 a second with the queries, these machines have no slack.** Updates are saved in time, but the sites on the slowest hosts fall behind and refuse queries until the peak ends. That uses up the two faults that the cluster can take.
@@ -225,3 +225,63 @@ Frankfurt and London lost 0.7 and 0.8 cores to their hosts, fell behind, and did
 
 One machine of 32 cores cannot run the whole job, and its proxies hide TCP. At 160 million names, with a site's default settings: where does the whole job lose time before this work, what does the work gain there, and do the 2 s hold beside two hostile or killed sites at the peak?
 The cluster of the first question answers that. Founding the zone takes 45 minutes, so one founding serves the runs before and after.
+
+## 6. Before and after the work on cost at level 10
+
+These are a fifth set of machines, with the same method and packets of 1,500 bytes. *Before* is the release build of cff48015, and *after* the `ci` build of d0c893a8. [The cost at level 10](cost-at-level-10.md) has the changes.
+The load began from rest, and lasted 20 to 30 s. The query generator was kept to two cores, but for the first row. **Each row is one run, and the hosts took up to 4.3 of a machine's 8 cores away, at other sites in each run.** The last column gives the most.
+Times are those of the worst of the four machines for the registrars. No audit that ended found a saved update missing, and no answer that was checked was wrong or stale.
+
+| Names | Updates; queries at each site | Code | Chair | Median, ms | p99 | Slowest | Not saved | Queries lost, at the sites that lost over 1% | Cores taken away |
+|--:|---|---|---|--:|--:|--:|--:|---|--:|
+| 4 million | 10,000; 120,000 | Before | Four in turn | 3,148 | | | 14% | 10 to 96% at five | 2.0 |
+| | The same | Before | Washington | 1,043 | 1,986 | 2,300 | 0 | 23 to 82% at three | 2.4 |
+| | 10,000; none | Before | Washington | 1,112 | 2,247 | 2,710 | 0 | | 3.8 |
+| | | Before | London | 562 | 747 | 949 | 0 | | 1.6 |
+| | | After | Washington | 393 | 550 | 734 | 0 | | 1.0 |
+| | The same, and chair and deputy play `grind` from second 8 | Before | | 777 | 4,246 | **4,497** | 0 | | 2.9 |
+| | | After | | 695 | 3,676 | **4,063** | 0 | | 1.0 |
+| 160 million | 300; 120,000 | Before | Washington | 526 | 775 | 945 | 0 | 81 and 87% | 4.3 |
+| | **10,000; 120,000** | **Before** | Four in turn | 2,899 | | | **3.6%** | 3 to 88% at five | 3.0 |
+| | | **After** | Dallas | 669 | 1,213 | 1,351 | 0 | 24, 75 and 79% | 1.0 |
+| | | After | Not noted | 644 | 981 | 1,719 | 0 | 41 and 53% | 0.5 |
+| | | After | Not noted | 604 | 984 | 1,155 | 0 | 8 and 53% | 0.9 |
+
+In the last row one machine's audit did not end in time. One more run before the work sent only a quarter of its load, by our mistake, and is left out. Three more runs after it had [another priority](cost-at-level-10.md#a-lower-priority-for-the-query-threads-that-help).
+
+| The whole job before: median; p99, ms | Third site | Half | All but one | Last | Last most often |
+|---|--:|--:|--:|--:|---|
+| Has the block | 277; 9,691 | 315; 9,728 | 592; 9,756 | Never | Frankfurt, 73% |
+| Block is final | 759; 9,983 | 777; 9,994 | 846; 10,031 | Never | Frankfurt, 85% |
+| Executed | 779; 9,992 | 815; 10,001 | 1,375; 10,416 | Never | Frankfurt, 91% |
+| Signed | 1,178; 10,254 | 1,211; 10,291 | 1,485; 10,524 | Never | Frankfurt, 90% |
+| Assembled | 1,403; 10,330 | 1,773; 10,383 | 3,679; 11,615 | Never | Frankfurt, 81% |
+| The registrar has it | 1,874; 10,650 | 2,076; 10,724 | 3,816; 11,684 | Never | Frankfurt, 80% |
+
+"Never" means that the site fetched the result, and did not execute the block. Frankfurt's host took three of its cores away. The others computed on 5.5 to 6.9 cores, and saved 8,700 updates a second.
+
+| The first run after, at the five sites that kept up | Third site | All but one | Last | Last most often |
+|---|--:|--:|--:|---|
+| Has the block | 138; 323 | 154; 345 | 166; 432 | Tokyo, 52% |
+| Block is final | 423; 665 | 442; 679 | 459; 716 | Tokyo, 47% |
+| Executed | 427; 674 | 447; 684 | 464; 724 | Tokyo, 45% |
+| Signed | 505; 761 | 516; 781 | 535; 892 | Tokyo, 41% |
+| Assembled | 546; 808 | 574; 877 | 628; 961 | Tokyo, 41% |
+| The registrar has it | 650; 1,195 | 689; 1,209 | 740; 1,272 | Tokyo, 56% |
+
+That is 2.4 times the limit of 276 ms. The machines computed on 5.4 to 6.7 cores, of which the replica had 3.2 to 4.0 and its query threads 1.4 to 1.5. They sent 22 to 25 MB a second, or 42 at the chair, and their disks were busy for 5 to 7% of the time.
+Frankfurt fell behind during its recovery, and Sydney's processor was the slowest. At the chair, the thread for votes ran for 36% of the time and waited for a core for 44%.
+
+| After, with 4 million names and no queries | Third site | Half | All but one | Last | Last most often |
+|---|--:|--:|--:|--:|---|
+| Has the block | 72; 98 | 81; 106 | 119; 161 | 145; 340 | Sydney, 92% |
+| Block is final | 284; 344 | 289; 349 | 317; 384 | 327; 393 | Sydney, 94% |
+| Executed | 285; 346 | 290; 350 | 318; 385 | 328; 396 | Sydney, 94% |
+| Signed | 328; 392 | 345; 402 | 354; 425 | 372; 442 | Sydney, 84% |
+| Assembled | 337; 402 | 353; 411 | 366; 437 | 384; 455 | Sydney, 85% |
+| The registrar has it | 379; 539 | 395; 542 | 467; 670 | 535; 852 | Sydney, 86% |
+
+That is 1.4 times the limit, on 2.5 to 3.6 cores. So with cores to spare an update waits for distance, and beside the queries it waits for a core.
+
+The founding, with the earlier code, took 8 to 11 minutes for `site join` and 36 for the first signing, in which the chair changed 314 times. Those changes lengthen the time on the bench, so Washington was still benched ten minutes after the next restart.
+That restart took 35 to 56 s until the sites served. Two sites [ran out of memory](bug-2141-out-of-memory-at-160-million.md). No run at 160 million names had hostile or killed sites: by then a third site was down.
