@@ -888,7 +888,7 @@ fn a_replica_that_lags_does_not_tell_the_room_of_its_time_with_an_old_outcome() 
 #[test]
 fn an_outside_clock_lets_the_room_be_told_as_far_as_the_grants_last() {
     let (log, mempool) = (Log::serving(1, 1), crate::Replica::for_test_at(0, START).mempool);
-    mempool.note_rooms(rooms(&log));
+    mempool.note_rooms(septet_ledger::Ledger::new(log.cluster.clone(), log.state()).rooms());
     let is_told = |granted_until, clocked_until| {
         mempool.note_lease(&View { lease_until: START / 2, granted_until, ..View::default() });
         mempool.views.publish(View { lease_until: clocked_until, ..View::default() });
