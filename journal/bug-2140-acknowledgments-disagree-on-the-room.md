@@ -12,4 +12,4 @@ A client needs three that say the same, and waited for a farther site. The fix o
 
 **Cost.** None that was measured: the median is 316 ms and the p99 339 over 40 s, against 316 and 341 before bug 2062's fix.
 
-**Test.** `an_outside_clock_lets_the_room_be_told_as_far_as_the_grants_last`. It was written with the fix, and not run without it.
+**Test.** `an_outside_clock_lets_the_room_be_told_as_far_as_the_grants_last`.

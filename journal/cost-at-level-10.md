@@ -37,6 +37,9 @@ Release builds of 82180db4 and d0c893a8 took turns on 32 EPYC cores without IFMA
 
 Every update was saved, and no answer was wrong or stale. The median of 373 ms at the usual load was [a bug of that commit](bug-2140-acknowledgments-disagree-on-the-room.md), which these runs found.
 
+After its fix, `ci` builds of 82180db4 and 6367bd05 took turns on a quiet machine of the same kind. They ran the peak, the usual load for 20 s, and the peak with `--qps 100 --kill-at 4 --kill-at 4`.
+[docs/performance.md](../docs/performance.md) has those runs. The medians of the CPU for an update were 291 and 199 µs at the peak, and 1,344 and 2,047 at the usual load.
+
 ## The targets
 
 | Target | Result | |
@@ -45,12 +48,12 @@ Every update was saved, and no answer was wrong or stale. The median of 373 ms a
 | Its p99 is at most 550 ms | 981 to 1,213. Without queries, and with 4 million names, 550 | Missed |
 | Under 0.01% of its queries are lost | Two or three sites lost 8 to 79% in each run | Missed |
 | At most 2 s beside two hostile sites at the peak | 2.3 s at best on one machine, and 4.1 s on seven | Missed |
-| The same with two killed | 1.3 s in the simulator, before the work. Not run on real processes | Not measured |
-| 0.4 of the CPU of 82180db4 at the peak | 0.6, and 0.7 with algorithm 13 | Missed |
+| The same with two killed | 1.1 s with Sydney and Sao Paulo. With the chair, 1.3 s in the simulator, before the work | Met as far as it was run |
+| 0.4 of the CPU of 82180db4 at the peak | 0.68 in three quiet pairs, and 0.72 with algorithm 13 in one | Missed |
 | No more CPU than 0.2.0 at 300 a second | A fifth less than before, but 1.5 times that of 82180db4, and so about twice that of 0.2.0 | Missed |
 | 90% of the best rate is saved in an overload | About 75% with two cores a site, and a sixth with one | Missed |
 | The p99 at 300 a second does not rise | 339 and 339 ms against 341, in runs of 40 s at the same time. In runs of 12 s it was 371 to 385 against 341 to 348, which we did not trace | Met in the longer runs |
-| A referral gets no slower | 0.40 ms in the quiet run, as at 6fc5fd87. 82180db4 took 0.35 | Met against the code before the work |
+| A referral gets no slower | 0.43 to 0.44 ms, against 0.37 to 0.41 at 82180db4 in turn. 6fc5fd87 took 0.39 and 0.44 on another machine | Missed against 82180db4, and not traced |
 
 A model that wrote none of the code timed the other interfaces against cff48015, three to six times each. `nsupdate`, a backup and a first start were no slower.
 `sync` between near sites was up to 29 times slower, which was [bug 2118](bug-2118-parallel-updates-went-one-by-one.md). A guard on the map takes 35 ms longer for a name that has just changed, which is the price of [shared flushes](timetable.md). A restart on the map took about 75 ms longer, which nobody traced.
