@@ -79,6 +79,22 @@ struct Record {
     sections: Contents,
 }
 
+/// The digests of one file's records. It follows the first record of the next file, in the same bytes, so
+/// that the witness's place can be found when that file has gone. Releases before 0.4.0 wrote none.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Trail {
+    file: u64,
+    digests: Vec<u32>,
+}
+
+impl Trail {
+    fn places(&self, epoch: u64) -> impl Iterator<Item = JournalPlace> {
+        let place =
+            move |(records, &digest)| JournalPlace { epoch, file: self.file, records, digest };
+        (1..).zip(&self.digests).map(place)
+    }
+}
+
 /// The folder of an epoch's journal, within the data folder.
 pub fn journal_of(epoch: u64) -> String {
     format!("votes-{epoch}")
@@ -90,7 +106,7 @@ pub struct StoredVotes {
     contents: Contents,
     file_numbers: Vec<u64>,
     epoch: u64,
-    /// Where each sound record is.
+    /// Where each sound record of the last file is, and each of the file before it.
     places: Vec<JournalPlace>,
     /// The name of a file that is damaged, or else of one that is torn.
     flawed: Option<(String, Flaw)>,
@@ -107,8 +123,11 @@ impl StoredVotes {
                 JournalPlace { epoch, file: file.number.unwrap_or(0), ..Default::default() };
             while let Some(records) = file.read(FROM_DISK).await? {
                 for (_, bytes) in records {
-                    let Record { oldest_view, sections } =
-                        borsh::from_slice(&bytes).map_err(|_| damage_to(&file.name))?;
+                    let (Record { oldest_view, sections }, trail) =
+                        decode(&bytes).map_err(|_| damage_to(&file.name))?;
+                    if end.records == 0 {
+                        stored.places = trail.places(epoch).collect();
+                    }
                     stored.contents.extend(sections);
                     stored.contents = stored.contents.split_off(&oldest_view);
                     end = after(end, &bytes);
@@ -141,9 +160,11 @@ impl StoredVotes {
             .unwrap_or(JournalPlace { epoch: self.epoch, ..Default::default() })
     }
 
-    /// How far it reaches for a witness that names `place`: only to there, if it has come by other records.
+    /// How far it reaches for a witness that names `place`: not beyond that, if it has gone on by other records.
     pub fn end_for(&self, place: &JournalPlace) -> JournalPlace {
-        self.places.iter().copied().find(|it| place.conflicts_with(it)).unwrap_or(self.end())
+        let bound = JournalPlace { digest: u32::MAX, ..*place };
+        let last = self.places.iter().rfind(|it| it.epoch == place.epoch && **it <= bound);
+        last.filter(|it| place.digest != 0 && *it != place).copied().unwrap_or(self.end())
     }
 
     /// What to report if votes are known to be missing, and a file has bytes that are no record.
@@ -172,6 +193,11 @@ impl StoredVotes {
         }
         Ok(entries)
     }
+}
+
+fn decode(mut bytes: &[u8]) -> std::io::Result<(Record, Trail)> {
+    let record = Record::deserialize(&mut bytes)?;
+    Ok((record, if bytes.is_empty() { Trail::default() } else { borsh::from_slice(bytes)? }))
 }
 
 /// The place of a `record` that follows `last` in its file.
@@ -233,15 +259,20 @@ struct Flushes {
     ended: u64,
     /// Where the last record of this run is.
     end: JournalPlace,
+    /// That of the last file to have a record.
+    trail: Trail,
 }
 
 impl<S: Storage + Clock + Spawner> VoteJournal<S> {
     /// Continues after `stored`, in files that grow by about `file_bytes`. It has written nothing yet.
     fn new(storage: S, stored: StoredVotes, file_bytes: u64, keeper: Arc<dyn Keeper>) -> Self {
         let opened_at = stored.end();
-        let StoredVotes { folder, contents, file_numbers, .. } = stored;
+        let StoredVotes { folder, contents, file_numbers, places, .. } = stored;
+        let digests = places.iter().filter(|it| it.file == opened_at.file).map(|it| it.digest);
+        let trail = Trail { file: opened_at.file, digests: digests.collect() };
         let files = Files::new(storage, folder, file_numbers, file_bytes).into();
-        let flushes = Watched::new(Flushes { whole: contents.clone(), ..Flushes::default() });
+        let flushes =
+            Watched::new(Flushes { whole: contents.clone(), trail, ..Flushes::default() });
         let (contents, unsent) = (Mutex::new(contents), Unsent::default());
         Self { contents, flushes, files, unsent, keeper, opened_at }
     }
@@ -328,7 +359,10 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
             (Record { oldest_view, sections }, last_view, it.begun)
         });
         self.keeper.note_flush_begins();
-        let bytes = encode(&record);
+        let bytes = match is_spent {
+            true => encode(&(&record, self.flushes.with(|it| std::mem::take(&mut it.trail)))),
+            false => encode(&record),
+        };
         let last = match is_spent {
             true => {
                 files.begin(&bytes).await?;
@@ -342,6 +376,8 @@ impl<S: Storage + Clock + Spawner> VoteJournal<S> {
         let end = after(last, &bytes);
         self.flushes.with(|it| {
             (it.ended, it.end) = (number, end);
+            it.trail.file = end.file;
+            it.trail.digests.push(end.digest);
             it.on_disk.extend(record.sections);
         });
         self.keeper.note_flush(last_view, files.now().duration_since(began).unwrap_or_default());

@@ -288,16 +288,22 @@ fn a_journal_that_has_come_as_far_by_other_votes_lacks_those_that_its_witness_na
     assert!(!of_an_earlier_release.conflicts_with(&witnessed));
 }
 
-/// The file that could be compared goes as soon as the next has begun.
+/// Bug 784. The file that could be compared goes as soon as the next has begun.
 #[test]
-#[should_panic(expected = "it passes for the disk that the witness knows")]
-fn known_bug_784_nor_does_one_that_has_begun_its_next_file_by_then() {
+fn so_does_one_that_has_begun_its_next_file_by_then() {
     let witnessed = stored_after(&[9, 8]).end();
     let end = stored_after(&[9; 10]).end_for(&witnessed);
     assert!(
         witnessed > end || witnessed.conflicts_with(&end),
         "it passes for the disk that the witness knows"
     );
+    let stored = stored_after(&[9; 10]);
+    assert!(stored.end().file > witnessed.file, "it has begun no file");
+    for votes in 1..=10 {
+        assert_eq!(stored.end_for(&stored_after(&[9; 10][..votes]).end()), stored.end());
+    }
+    let further_in_the_first_file = JournalPlace { records: 100, ..witnessed };
+    assert!(stored.end_for(&further_in_the_first_file) < further_in_the_first_file);
 }
 
 #[test]
