@@ -87,6 +87,7 @@ pub enum ArchiveRequest {
     /// Pass this one, open for reading.
     Open(VolumeName),
     /// As `Add`, for a volume that was closed at this Unix time. Only older ones make room for it.
+    /// It replaces a file of that name, which the replica has found damaged.
     Fill(VolumeName, u64, u32),
 }
 

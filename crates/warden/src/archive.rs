@@ -1,7 +1,9 @@
 //! Keeps the closed volumes of the chain of changes in `data/archive`, which outlasts every incarnation.
 //!
-//! Rule: no replica can change or remove a volume. It sends the bytes of a new one to its warden, which
-//! copies them unread. Whoever reads a volume verifies it under a seal.
+//! Rule: a replica sends the bytes of a volume to its warden, which copies them unread. Whoever reads a
+//! volume verifies it under a seal.
+//!
+//! Rule: a replica can have a damaged file replaced, but far more slowly than new ones would push it out.
 //!
 //! Rule: the archive gives way. It leaves as much of the disk free as it takes, and no less than a recovery needs.
 
@@ -31,6 +33,7 @@ const MAX_VOLUME_BYTES: u64 = 32 << 20;
 /// only until they have freed so many times the room of the new one.
 const MAX_FREED_RATIO: u64 = 3;
 const BLOCK_BYTES: u64 = 4096;
+const REPLACING_TIME: Duration = Duration::from_secs(1);
 const DRAFT: &str = "draft";
 
 /// Serves one process, on a thread of its own, until this is dropped.
@@ -73,6 +76,9 @@ fn serve(channel: &UnixStream, folder: &Folder) -> io::Result<()> {
             ArchiveRequest::Open(name) => open(&path(&dir, name)).map(Some),
             ArchiveRequest::Add(name, bytes) => take(name, bytes, None)?,
             ArchiveRequest::Fill(name, bytes, time_s) => {
+                if path(&dir, name).exists() {
+                    thread::sleep(REPLACING_TIME);
+                }
                 let closed_at = UNIX_EPOCH + Duration::from_secs(time_s.into());
                 take(name, bytes, Some(closed_at.min(SystemTime::now())))?
             }
@@ -122,7 +128,8 @@ fn on_disk(bytes: u64) -> u64 {
 }
 
 /// A file has its name only when it is whole and flushed. The oldest go first, by this machine's clock,
-/// since a replica chooses the names. One that was `closed_at` an earlier time takes its place among them.
+/// since a replica chooses the names. One that was `closed_at` an earlier time takes its place among them,
+/// and that of its namesake.
 fn add(
     dir: &Path,
     (name, closed_at): (VolumeName, Option<SystemTime>),
@@ -131,7 +138,7 @@ fn add(
 ) -> io::Result<()> {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let (_turn, path, draft) = (ONE_AT_A_TIME.lock(), path(dir, name), dir.join(DRAFT));
-    if path.try_exists()? {
+    if closed_at.is_none() && path.try_exists()? {
         return Ok(());
     }
     if !dir.try_exists()? {
@@ -146,7 +153,8 @@ fn add(
     let mut volumes = Vec::from_iter(fs::read_dir(dir)?.flatten().filter_map(about));
     volumes.sort_unstable();
     let (taken, new) = (volumes.iter().map(|it| it.2).sum::<u64>(), on_disk(contents.len() as u64));
-    let (most, mut freed, mut going) = (room()?.most_bytes(taken), 0, Vec::new());
+    let mut freed = volumes.extract_if(.., |it| it.1 == path).map(|it| it.2).sum::<u64>();
+    let (most, mut going) = (room()?.most_bytes(taken), Vec::new());
     let fits =
         |freed, gone| taken - freed + new <= most && volumes.len() - gone < MAX_VOLUMES as usize;
     for (_, oldest, bytes) in volumes.iter().filter(|it| closed_at.is_none_or(|at| it.0 < at)) {
@@ -187,13 +195,13 @@ mod tests {
         move || Ok(Room { free_bytes, needed_bytes: 0 })
     }
 
+    /// Bug 2104.
     #[test]
-    #[should_panic(expected = "the damaged file stays")]
-    fn known_bug_2104_a_file_that_is_cut_short_keeps_the_whole_volume_out() {
+    fn a_fetched_volume_replaces_a_file_that_is_cut_short() {
         let dir = tempfile::tempdir().unwrap();
         let file = path(dir.path(), new(1).0);
         fs::write(&file, "who").unwrap();
-        add(dir.path(), new(1), b"whole", free(1 << 30)).unwrap();
+        add(dir.path(), (new(1).0, Some(UNIX_EPOCH)), b"whole", free(BLOCK_BYTES)).unwrap();
         assert!(fs::read(file).unwrap() == b"whole", "the damaged file stays");
     }
 
@@ -243,7 +251,7 @@ mod tests {
     }
 
     #[test]
-    fn a_volume_is_never_replaced_and_the_oldest_give_way_a_few_at_a_time() {
+    fn a_new_volume_replaces_none_and_the_oldest_give_way_a_few_at_a_time() {
         let data = tempfile::tempdir().unwrap();
         let dir = &data.path().join("archive");
         let on_disk_of = |disk: u64, number, byte| {

@@ -28,16 +28,21 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     assert_eq!(first_volume(3), kept);
     let (false_one, mut bytes) = (first_volume(4), fs::read(&kept).unwrap());
     bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
-    fs::remove_file(&false_one).and_then(|()| fs::write(&false_one, bytes)).unwrap();
-    // A missing file would be fetched at once.
+    let plant = |file: &std::path::Path, bytes: &[u8]| {
+        let draft = shell.folder.join("planted");
+        fs::write(&draft, bytes).and_then(|()| fs::rename(draft, file)).unwrap();
+    };
+    // A missing file would be fetched at once, and a damaged one is mended after over a second.
     let emptied = [1, 2].map(first_volume);
-    for file in &emptied {
-        let empty = shell.folder.join("empty");
-        fs::write(&empty, "").and_then(|()| fs::rename(empty, file)).unwrap();
-    }
+    let damage = || {
+        plant(&false_one, &bytes);
+        emptied.iter().for_each(|file| plant(file, &[]));
+    };
 
+    damage();
     let printed = shell.succeed("log ink.quill. --cluster cluster.json --since 1h");
     assert!(printed.contains("ink.quill. changed by r1\n  + ink.quill. 60 NS b.\n"), "{printed}");
+    damage();
     let printed = shell.succeed("log --cluster cluster.json --by r1 --json");
     let change: serde_json::Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
     assert_eq!(
@@ -49,6 +54,7 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     let zone = format!("{stamp}\n{}", zone.replace("NS a.\npen NS a.", "NS a.\npen NS c."));
     fs::write(shell.folder.join("dump"), zone).unwrap();
     let sync = "sync --cluster cluster.json --key $BACKEND --zone dump --max-change 100 --dry-run --removals 1";
+    damage();
     let (code, printed) = shell.run(sync);
     assert!(code == Some(3) && printed.contains("change pen.quill."), "{printed}");
     assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
@@ -68,10 +74,13 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
         cluster.save("r2", "update delete n0.quill.");
         [1, 2].iter().all(|site| fs::read(copy_at(*site)).is_ok_and(|it| it == true_one))
     });
+    // Bug 2104.
+    wait_until("site 4 has replaced its false file", || fs::read(&false_one).unwrap() == true_one);
 
     // A copy may be on its way just then.
     let once_lost = |command: &str, (code, text)| {
         wait_until(text, || {
+            plant(&false_one, &bytes);
             [1, 2, 3].into_iter().for_each(|site| drop(fs::remove_file(copy_at(site))));
             let told = shell.run(&format!("{command} --cluster cluster.json"));
             let is_told = told.0 == Some(code) && told.1.contains(text);

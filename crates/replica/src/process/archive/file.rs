@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use septet_ledger::chain::{Part, Volume};
+use std::io::Read;
 
 /// The parts in their order.
 pub const PARTS: [Part; 2] = [Part::Digest, Part::Links];
@@ -28,6 +29,13 @@ pub fn read(volume: &Volume, part: Part, file: &[u8]) -> Option<Bytes> {
         None if part == Part::Digest => None,
         None => lz4_flex::decompress(file.get(start..)?, end - start).ok().map(Bytes::from),
     }
+}
+
+/// Whether the `file` of `volume` cannot be read, or lacks the true parts.
+pub fn is_damaged(volume: &Volume, file: impl Read) -> bool {
+    let mut bytes = Vec::new();
+    file.take(max_bytes(volume)).read_to_end(&mut bytes).is_err()
+        || verify(volume, &bytes).is_none()
 }
 
 /// Both parts, if `file` has the true ones.

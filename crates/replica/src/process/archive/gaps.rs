@@ -1,4 +1,4 @@
-//! Fetches the volumes that the site's archive lacks, and reports an archive that falls short.
+//! Fetches the volumes that the site's archive lacks or has damaged, and reports an archive that falls short.
 //!
 //! Rule: a volume is kept only if the hashes in this replica's sealed books prove it. The warden gets
 //! a file that this replica has written from the proven parts.
@@ -12,12 +12,12 @@ use septet_follower::{
 use septet_ledger::{
     ProblemKind,
     chain::{Chain, Volume},
-    handover::ArchiveRequest,
+    handover::{ArchiveRequest, VolumeName},
     rescue::Predecessors,
 };
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-/// How often it compares the archive with the books.
+/// How often it compares the archive with the books, and verifies one file.
 const GLANCE: Duration = Duration::from_secs(3);
 const FIRST_GLANCE: Duration = Duration::from_millis(100);
 /// While it lacks the same volumes, it asks ever less often, down to once in this time.
@@ -40,7 +40,7 @@ pub async fn keep_filling(
     let earlier = predecessors.map(|it| it.sites).unwrap_or_default();
     let mut fetcher = Fetcher::new(ctx.child("fetcher"), transfers.clone(), &earlier);
     let (mut asked_for, mut rest, mut next_round) = (BTreeSet::new(), GLANCE, ctx.current());
-    let (mut obstacle, mut reported) = (None, None);
+    let (mut obstacle, mut reported, mut damaged) = (None, None, BTreeSet::new());
     loop {
         let stored = replica.stored().filter(|_| replica.chain.is_in_force());
         let Some((stored, shelf)) = stored.zip(transfers.shelf.get()) else {
@@ -48,14 +48,25 @@ pub async fn keep_filling(
             continue;
         };
         let (chain, now_s) = (Chain::of(&stored.state().books), stored.seal().claim.time_ms / 1000);
-        let mut gaps = lacking(&chain, shelf);
+        let older = older_volumes(&chain);
         // A round must keep no version in memory.
         drop((chain, stored));
+        let due = due_for_a_check(&older, replica.node.date_ms());
+        if let Some(volume) = due.filter(|it| archive.is_damaged(it))
+            && damaged.insert(volume.name())
+        {
+            tracing::warn!(
+                "volume {} of its archive is damaged, and is fetched again",
+                volume.number
+            );
+        }
+        let mut gaps = lacking(older, shelf, &damaged);
         let names = BTreeSet::from_iter(gaps.iter().map(Volume::name));
         if names != asked_for || ctx.current() >= next_round {
             rest = if names == asked_for { LONGEST_REST.min(2 * rest) } else { GLANCE };
             fetcher.ask_for_offers(&names).await;
             let round = fill(&ctx, &mut fetcher, &archive, &mut gaps).await;
+            damaged.retain(|name| gaps.iter().any(|it| it.name() == *name));
             (asked_for, next_round) = (names, ctx.current() + rest);
             match round {
                 Ok(Round::Unfinished) => continue,
@@ -88,10 +99,20 @@ pub fn cause_of(error: &io::Error) -> String {
 }
 
 /// The newest first. Those in the tail are added from there.
-fn lacking(chain: &Chain, shelf: &Shelf) -> Vec<Volume> {
+fn older_volumes(chain: &Chain) -> Vec<Volume> {
+    chain.volumes().skip(1).skip_while(|it| chain.has_in_tail(it)).collect()
+}
+
+/// It goes by the date, so that each replica goes on where the last one ended.
+fn due_for_a_check(volumes: &[Volume], date_ms: u64) -> Option<&Volume> {
+    let turn = date_ms / GLANCE.as_millis() as u64;
+    volumes.get(turn.checked_rem(volumes.len() as u64)? as usize)
+}
+
+fn lacking(mut volumes: Vec<Volume>, shelf: &Shelf, damaged: &BTreeSet<VolumeName>) -> Vec<Volume> {
     let kept = shelf.list();
-    let older = chain.volumes().skip(1).skip_while(|it| chain.has_in_tail(it));
-    older.filter(|it| !kept.contains(&it.name())).collect()
+    volumes.retain(|it| !kept.contains(&it.name()) || damaged.contains(&it.name()));
+    volumes
 }
 
 enum Round {

@@ -82,6 +82,11 @@ impl Archive {
         file::read(volume, part, &start)
     }
 
+    /// Whether it has a file for `volume` that does not give the true parts. Blocks.
+    fn is_damaged(&self, volume: &Volume) -> bool {
+        self.open(volume.name()).is_some_and(|opened| file::is_damaged(volume, opened))
+    }
+
     /// Adds the closed volumes that it lacks and that `chain` has in its tail, the oldest first.
     /// Unless one `is_new`, they push out no newer one, or a small archive would be rewritten for ever.
     fn add_from(&self, chain: &Chain, is_new: bool) -> io::Result<()> {
