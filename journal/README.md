@@ -676,6 +676,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 864](bug-864-history-omits-a-change.md): `septet history` left out a saved change.
 - [Bug 940](bug-940-roster-of-a-lost-history.md): commands took the roster and the zone keys of a lost history.
 - [Bug 800](bug-800-failing-execution.md): a block whose execution panicked ended every replica.
+- [Bug 800, the rest](bug-800-block-that-kills.md): a block that killed its replica left the zone dark.
 - [Bug 870](bug-870-left-out-site-stays-out.md): a site that was left out of a raise stayed out after its upgrade. Also bug 871.
 - [Bug 880](bug-880-held-above-an-overlooked-record.md): a held name above an overlooked address spoiled every backup.
 - [Bug 881](bug-881-silent-deletion-at-the-raise.md): the raise to level 8 deleted a hidden delegation in silence.
@@ -838,13 +839,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2101](bug-2101-backup-with-a-future-date.md): a backup with a future date locked all registrars out of the restored cluster.
 - [Bug 2102](bug-2102-history-blames-an-untouched-name.md): `history` listed orders about a name above that is no delegation.
 - [Bug 2103](bug-2103-undo-fails-at-a-name-on-hold.md): `undo` restored nothing of a held name whose host had been deleted.
-- [Bug 2104](bug-2104-damaged-volume.md): a damaged file of the archive is neither fetched again nor reported.
+- [Bug 2104](bug-2104-damaged-volume.md): a damaged file of the archive was neither fetched again nor reported.
 - [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
 - [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
 - [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.
 - [Bug H4](bug-h4-held-glue-and-the-quota.md): held glue evaded the quota, and a full zone took no deletions.
 - [Bug H5](bug-h5-glue-of-a-provider.md): 4,000 queries a second took a whole query thread.
-- [Bug H6](bug-h6-false-table.md): a false table holds an export up.
+- [Bug H6](bug-h6-false-table.md): a false table held an export up.
 - [Bug H7](bug-h7-slow-start-with-notify.md): with `notify`, a start took a minute.
 - [Bug H8](bug-h8-dead-witness-fills-the-disk.md): recoveries beside a witness that was away filled the disk.
 - [Bug H9](bug-h9-missing-card.md): a site without its public card overlooked its witness.

@@ -1,8 +1,10 @@
-//! How a running cluster is told what harm to do: two files in its folder, which it keeps reading.
+//! How a running cluster is told what harm to do: files in its folder.
 //!
 //! - `attack` holds a [`Plan`], such as `6=replay 7=forge-referral,false-ack`. Only the sites
 //!   that `up` was given with `--hostile` read it.
 //! - `partition` holds the links that are cut, such as `1>2 2>1 3>1`. It needs `--partitions`.
+//! - `poison-N` says which blocks end the replicas of site N, such as `execute LABEL` or `sign LABEL`.
+//!   A replica reads it as it starts, and the other files all the time.
 
 use crate::{cluster::Cluster, hostile::Plan};
 use septet_ledger::Site;
@@ -12,6 +14,8 @@ use std::{fs, io, path::Path, thread, time::Duration};
 pub const ATTACK: &str = "attack";
 /// The file with the links that are cut.
 pub const PARTITION: &str = "partition";
+/// The start of the name of each site's file with its poison.
+pub const POISON: &str = "poison";
 
 const POLL: Duration = Duration::from_millis(5);
 

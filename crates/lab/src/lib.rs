@@ -18,6 +18,7 @@ pub mod dns;
 pub mod hostile;
 pub mod model;
 pub mod outside;
+mod poison;
 pub mod sim;
 pub mod stranger;
 pub mod timekeeper;

@@ -5,6 +5,7 @@ use crate::{
     cue,
     delay::{self, Cuts},
     hostile::{self, Attack, Hostile, Plan, Role},
+    poison::Poison,
 };
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -110,6 +111,7 @@ pub fn run(options: Options) -> Result<()> {
         if plan.gang().contains(&site) {
             args.push(format!("--attack={}", attack_file.display()));
         }
+        args.push(format!("--poison={}-{site}", dir.join(cue::POISON).display()));
         args.extend(no_fences.then(|| "--no-fences".into()));
         Ok(args)
     };
@@ -174,6 +176,9 @@ pub struct ReplicaOptions {
     /// Play that site's role in the plan that this file holds
     #[arg(long, value_name = "FILE")]
     attack: Option<PathBuf>,
+    /// Fail on the blocks that this file describes, if it exists
+    #[arg(long, value_name = "FILE")]
+    poison: Option<PathBuf>,
     /// Take every exposed version for fresh
     #[arg(long)]
     no_fences: bool,
@@ -181,11 +186,12 @@ pub struct ReplicaOptions {
 
 /// Runs a replica until its warden is gone.
 pub fn run_replica(options: ReplicaOptions) -> Result<()> {
-    let ReplicaOptions { mut replica, site, detour, attack, no_fences } = options;
+    let ReplicaOptions { mut replica, site, detour, attack, poison, no_fences } = options;
     replica.unconfined = attack.is_some();
     let inner = attack.map_or(Arc::new(Honest) as _, |file| hostile_on_cue(site, &file));
     let detour = detour.then_some(site);
-    septet::replica::run(replica, Arc::new(LabConduct { inner, detour, no_fences }))
+    let poison = poison.as_deref().map(Poison::read).unwrap_or_default();
+    septet::replica::run(replica, Arc::new(LabConduct { inner, detour, poison, no_fences }))
 }
 
 fn hostile_on_cue(site: Site, file: &Path) -> Arc<dyn Conduct> {
@@ -222,6 +228,7 @@ fn steal_key(cluster_file: &Path) -> Result<hostile::StolenKey> {
 struct LabConduct {
     inner: Arc<dyn Conduct>,
     detour: Option<Site>,
+    poison: Poison,
     no_fences: bool,
 }
 
@@ -253,6 +260,7 @@ impl VoterHooks for LabConduct {
     }
 
     fn sign(&self, batch: BatchId, share: &Arc<Share>, messages: &[Vec<u8>]) {
+        self.poison.meet_batch(messages);
         self.inner.sign(batch, share, messages);
     }
 }
@@ -268,6 +276,10 @@ impl Hooks for LabConduct {
 
     fn transfer_delay(&self, reply: &Reply) -> Duration {
         self.inner.transfer_delay(reply)
+    }
+
+    fn execute(&self, block: &Block) {
+        self.poison.meet_block(block);
     }
 
     fn publish(&self, view: View) -> View {

@@ -30,6 +30,7 @@ mod secondaries;
 mod sequencer;
 pub mod settings;
 pub mod shared_file;
+pub mod slate;
 mod sockets;
 mod stop;
 mod succession;

@@ -9,6 +9,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
 
 use nix::errno::Errno;
 use nix::libc;
@@ -90,6 +91,14 @@ pub fn lease(file: &File, reader: u32) -> io::Result<()> {
 pub fn map_unlinked(file: File) -> io::Result<memmap2::Mmap> {
     // SAFETY: with no name and no descriptor left, nobody can change it.
     unsafe { memmap2::Mmap::map(&file) }
+}
+
+/// Maps a `file` for good, as words that other processes see. It must be sealed against shrinking.
+pub(crate) fn map_words(file: &File) -> io::Result<&'static [AtomicU64]> {
+    let mapped = Box::leak(Box::new(memmap2::MmapRaw::map_raw(file)?));
+    let count = mapped.len() / size_of::<AtomicU64>();
+    // SAFETY: the mapping begins a page and is never undone. Atomics may change at any time, to any value.
+    Ok(unsafe { std::slice::from_raw_parts(mapped.as_mut_ptr().cast(), count) })
 }
 
 /// A whole file, mapped for reading and locked, so that no page of it is read from the disk again.

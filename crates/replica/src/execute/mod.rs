@@ -12,7 +12,7 @@ mod speculations;
 mod tests;
 
 use crate::{
-    attempt::{ExecutionFailed, attempt},
+    attempt::{ExecutionFailed, attempt, attempt_part},
     consensus::Likely,
     mempool::{Held, Mempool},
     outage::OutageState,
@@ -35,7 +35,7 @@ use septet_follower::{
 };
 use septet_ledger::{
     Block, Executed, Finalized, Ledger, Period, ProblemKind, Rehearsal, Roster, State, Step,
-    Unsealed, Version, contained, update::Verified,
+    Unsealed, Version, update::Verified,
 };
 use septet_protocol::{leases::Fence, outage::Lineup, served};
 use septet_server::Serials;
@@ -220,7 +220,7 @@ impl<E: Runtime> Pipeline<E> {
         let work = move || {
             let checked = mempool.checked(&its);
             let rehearse = || fork.rehearse(&its.block, its.digest, |at| checked[at].clone());
-            attempt(&*hooks, &its.block, || pool.spread(entries, rehearse)).ok()
+            attempt(&*hooks, (&its.block, &its.digest), || pool.spread(entries, rehearse)).ok()
         };
         if work_in(&held.block) < rehearsing::MIN_UPDATES {
             return self.speculate((held, work()));
@@ -293,7 +293,7 @@ impl<E: Runtime> Pipeline<E> {
                 let checked = checked.unwrap_or_else(|| mempool.checked(held));
                 let (pool, entries) = EXECUTING.after(&self.signed, work_in(block));
                 let execute = || self.ledger.execute(finalized, |at| checked[at].clone());
-                attempt(&*node.hooks, block, || pool.spread(entries, execute))?
+                attempt(&*node.hooks, (block, &held.digest), || pool.spread(entries, execute))?
             }
         };
         node.meter.updates.inc_by(block.updates.len() as u64);
@@ -366,13 +366,12 @@ impl<E: Runtime> Pipeline<E> {
             let (before, executed, hooks) =
                 (self.signed.clone(), executed.clone(), self.stages.node.hooks.clone());
             let assemble = move || {
-                let unsealed = contained::run(|| {
+                attempt_part((height, &executed.digest()), || {
                     hooks.assemble(&executed);
                     let changes = executed.zone.leaf_count().max(executed.decided.len());
                     let (pool, entries) = ASSEMBLING.after(&before, changes);
                     pool.spread(entries, || before.assemble(&executed, &signatures))
-                });
-                unsealed.ok_or(ExecutionFailed { height })
+                })
             };
             if entries >= MIN_ENTRIES {
                 let unsealed = self.assembler.run(assemble);

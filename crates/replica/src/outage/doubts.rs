@@ -135,16 +135,18 @@ impl Branches {
                 (Some(outcome), _) => Ok(outcome),
                 (None, Some(Some(parent))) => {
                     parent.rebase(sealed.state());
-                    attempt(hooks, block, || parent.rehearse(block, *digest, |_| None).into())
+                    attempt(hooks, (block, digest), || {
+                        parent.rehearse(block, *digest, |_| None).into()
+                    })
                 }
                 (None, Some(None)) => {
                     drop(earlier);
                     rehearsed.clear();
                     return self.changes_and_failure(hooks, cluster, sealed, rehearsed);
                 }
-                (None, None) => {
-                    attempt(hooks, block, || root.rehearse(block, *digest, |_| None).into())
-                }
+                (None, None) => attempt(hooks, (block, digest), || {
+                    root.rehearse(block, *digest, |_| None).into()
+                }),
             };
             let Ok(outcome) = outcome else {
                 failed = Some(*digest);

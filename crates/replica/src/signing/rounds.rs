@@ -29,6 +29,7 @@ use septet_protocol::{
     timetable::Errand,
     wire::{BatchId, SigningMessage as Message},
 };
+use septet_server::slate;
 use septet_threshold::{
     Committed,
     any::{Batch, Share},
@@ -36,6 +37,7 @@ use septet_threshold::{
 use septet_zone::trie::Hash;
 use std::{
     collections::{BTreeMap, VecDeque},
+    future::poll_fn,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -233,7 +235,7 @@ impl<E: Runtime> Signer<E> {
         let (hooks, links_made, outbox) =
             (self.hooks.clone(), self.links_made.clone(), self.outbox.clone());
         let (share, roster) = (signers.share(key).clone(), signers.roster.clone());
-        self.hooks.sign(id, &share, &messages);
+        slate::work_on(&id.block, || self.hooks.sign(id, &share, &messages));
         let is_small = messages.len() <= SMALL_BATCH_MESSAGES;
         // When its packets leave, before its block is final and afterwards.
         let urgencies = match id.part {
@@ -270,6 +272,10 @@ impl<E: Runtime> Signer<E> {
             while let Some(queued) = packets.next(rounds.batch.lacks()).await {
                 rounds.hear(queued, ctx.current());
             }
+        };
+        let sign = move |ctx| {
+            let mut signing = Box::pin(sign(ctx));
+            poll_fn(move |task| slate::work_on(&id.block, || signing.as_mut().poll(task)))
         };
         match self.ctx.child("batch") {
             ctx if is_small => drop(ctx.spawn(sign)),

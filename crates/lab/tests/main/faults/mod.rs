@@ -1,6 +1,7 @@
 //! Crashes, outages and failing disks, each under a [`Load`] that would show a lost update.
 
 mod catching_up;
+mod deadly;
 mod deletions;
 mod disks;
 mod flat;
