@@ -499,7 +499,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 263](bug-263-join-after-a-read-error.md): after a read error, `site join` took a site that had run for a new one.
 - [Bug 270](bug-270-restarted-survivor-withdraws-its-pledge.md): a site that was restarted in an outage withdrew its pledge for a moment.
 - [Bug 271](bug-271-guard-gives-up-on-far-sites.md): between continents, a guard gave up before the sites answered.
-- [Bug 272](bug-272-update-open-at-a-handover.md): an update that is open at its only site's handover gets SERVFAIL (fixed for `nsupdate`).
+- [Bug 272](bug-272-update-open-at-a-handover.md): an update that is open at its only site's handover gets SERVFAIL (fixed for plain TCP and UDP).
 - [Bug 280](bug-280-dropped-testimony-hides-later-estates.md): a testimony that was given up hid a later estate from its survivor.
 - [Bug 290](bug-290-rebooted-site-refutes-a-stall-again.md): a site that was rebooted in a stall could still help two liars to refute it.
 - [Bug 291](bug-291-lock-shuts-out-a-group.md): in a state folder that a group shares, only the first user could save a seal.
@@ -870,6 +870,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H26](bug-h26-log-of-a-freed-name.md): `log` lists served records as deleted.
 - [Bug H27](bug-h27-last-replies.md): a handover cuts the delayed replies to `nsupdate` short.
 - [Bug H28](bug-h28-one-key-fills-the-table.md): one registrar slows every other's `nsupdate` to one update a second.
+- [Bug H30](bug-h30-first-query-of-a-connection.md): sound sites refused TCP queries at a routine handover.
+- [Bug H33](bug-h33-guard-asks-for-freshness-again.md): between continents, a guard holds queries for over 2 s at a handover (partly fixed).
+- [Bug 2175](bug-2175-proofs-wait-for-a-shared-flush.md): between continents, a guard was 35 ms slower for a name that had just changed.
 - [Bugs H34 and H29](bug-h34-late-after-faults.md): between continents, updates are late around faults.
 - [Bugs H38 to H47](bug-h38-status-and-runbooks.md): gaps in the status, the alerts and the runbooks.
 - [Bug H41](bug-h41-no-command-for-orders.md): after the upgrade's first step, operators could freeze a cluster and not thaw it.

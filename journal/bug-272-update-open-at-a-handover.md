@@ -1,6 +1,6 @@
 # Bug 272: an update that is open at its only site's handover gets SERVFAIL
 
-**Fixed** for a client that waits for each reply on plain TCP or UDP: [the successor replies](#the-successor-replies). No verdict was wrong, since SERVFAIL says that the outcome is unknown. For a sender that asks one site and does not send again, it broke B11 and B18 of [the list of promises](../crates/check/promise-list.md).
+**Fixed** for plain TCP and UDP: [the successor replies](#the-successor-replies). No verdict was wrong, since SERVFAIL says that the outcome is unknown. For a sender that asks one site and does not send again, it broke B11 and B18 of [the list of promises](../crates/check/promise-list.md).
 
 **How it showed.** In the scenario `stock` of [the promise check](promise-check.md), with seed 9440524, 25 ms between the sites and no fault, a stock `nsupdate` got SERVFAIL from site 1.
 That site handed over within 0.1 s of it. The update had taken effect. The other 34 got NOERROR.
@@ -77,5 +77,23 @@ The successor reads nothing from such a connection, so whatever the thief did to
 **Tests.** `known_bug_272_...` is now `a_slow_update_over_tcp_has_its_outcome_at_a_handover`, with the same scene and eight handovers, in which no `nsupdate` may fail.
 `only_connections_to_the_dns_port_reach_the_successor_and_all_else_is_closed` plays the thief, and `spoil-sockets` now hands all its sockets back too.
 
-**What stays.** A connection with TLS or with several open updates gets SERVFAIL, which is true (`known_bug_272_so_are_several`). So does any beyond about 250 at one handover. If the site is stopped while a ticket is open, a connection that was handed back is closed with no reply.
+**What stayed.** A connection with TLS or with several open updates got SERVFAIL, which is true. So does any beyond about 250 at one handover. If the site is stopped while a ticket is open, a connection that was handed back is closed with no reply.
 The delay in advance stays, since over UDP a reply that is cut short costs `nsupdate` 3 s.
+
+## Several updates on one connection
+
+A back end that pipelines still got SERVFAIL for updates that were saved. A connection now keeps copies of its open updates, up to the 64 KiB that one message to the warden holds, and hands them all back in their order (`server/src/tcp/bequest.rs`).
+That includes those that were held back behind another. The successor's sequencer puts them in order again.
+
+The successor knows nothing of an update that has got SERVFAIL from its predecessor, and could let a later one pass it. So no update is handed back that came after such a one, unless that has had its outcome since.
+The old rule for a lone update lacked this condition. We weighed a longer stay for the old replica again, and it would have given every thief 4 s.
+
+On real sites that were 150 ms apart under a table of 25 ms, four back ends kept six updates open each through four handovers. Before, 36 of 690 got SERVFAIL. Afterwards none of 654 did.
+The successor then closes the connection, so the back end connects again for its next updates.
+
+**Cost.** One copy of each update that is sent to only one site, and up to 64 KiB for each connection. The warden's limit has not changed.
+
+**Tests.** server: `known_bug_272_so_are_several` is now `so_are_several`. `the_heir_gets_the_open_updates_in_the_order_in_which_they_came` and `the_heir_gets_no_update_that_could_pass_one_whose_outcome_is_unknown` test the order.
+
+**What stays.** Open updates beyond those 64 KiB get SERVFAIL (`known_bug_272_so_are_thousands`). So does an update on TLS (`known_bug_272_an_update_on_tls_is_left_to_the_heir`), unless its connection has ended first, as all do at every change of keys.
+A session must not outlast its key, and its secrets must not pass from a thief to the clean process. None of Septet's programs sends updates on TLS, and the manual offers it only for proofs.

@@ -122,10 +122,9 @@ fn run(dir: String, names: usize, number: u64) -> Result<()> {
         let (began, height, stored) =
             (Instant::now(), log.state().height(), Arc::new(Writer::default()));
         let ((queue, versions), newest) = (tokio::sync::mpsc::channel(1), stored.clone());
-        let running = ctx
-            .child("run")
-            .dedicated()
-            .spawn(|_| async move { store.run(&node, &stored, versions).await });
+        let running = ctx.child("run").dedicated().spawn(|_| async move {
+            store.run(&node, &Default::default(), &stored, versions).await
+        });
         // No step leads to this version, and the image makes up for that.
         let version = sealed(&mut log, zone.clone(), height)?;
         queue.send(ToStore { version, step: Some(vec![0].into()) }).await?;

@@ -70,9 +70,6 @@ pub struct Timing {
     pub nsec3_fence_period: Duration,
     /// How long a query may wait in all, and a lease or publication stand still before none waits.
     pub query_wait: Duration,
-    /// The part of that which a connection's first query is taken to have spent on a truncated
-    /// reply and a handshake.
-    pub connecting: Duration,
     /// For this long after an outage a replica is busy with all that was held up, and may be late
     /// to notice that a query's time is up.
     pub unsteady: Duration,
@@ -126,7 +123,6 @@ impl Timing {
             renewal,
             nsec3_fence_period: of(2_000, 400),
             query_wait,
-            connecting: of(50, 2),
             unsteady: of(4_000, 0),
             unsteady_query_wait: query_wait * 9 / 10,
             slow_round_trip: of(200, 8),

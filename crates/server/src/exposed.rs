@@ -40,6 +40,7 @@ struct Shared {
     is_mirrors: bool,
     wanted_serial: Mutex<Option<u32>>,
     serial_is_wanted: Notify,
+    wanted_seal: watch::Sender<u64>,
 }
 
 impl Exposed {
@@ -68,6 +69,18 @@ impl Exposed {
     /// Waits until [`Self::take_wanted_tick`] may give something. Only one task may call it.
     pub async fn tick_is_wanted(&self) {
         self.0.serial_is_wanted.notified().await;
+    }
+
+    /// Says that a proof waits until the version at `height` is sealed and stored.
+    pub fn want_seal(&self, height: u64) {
+        let raise = |wanted: &mut u64| std::mem::replace(wanted, height.max(*wanted)) < height;
+        self.0.wanted_seal.send_if_modified(raise);
+    }
+
+    /// Waits until a seal above `height` is [wanted](Self::want_seal).
+    pub async fn seal_is_wanted_above(&self, height: u64) {
+        let _never_closed =
+            self.0.wanted_seal.subscribe().wait_for(|it| *it > height).await.is_ok();
     }
 
     /// Every query that arrives after this call is judged by `view`, or by a later one.

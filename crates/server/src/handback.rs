@@ -1,7 +1,7 @@
 //! How an update that is open at a handover gets its reply from the successor.
 //!
 //! `nsupdate -v` sends one update to one site, and never again. So a replica that retires hands such a
-//! connection back to its warden, with that update. The successor takes it like any other, replies and closes it.
+//! connection back to its warden, with its open updates. The successor takes them like any others, replies and closes it.
 //!
 //! Rule: a hostile replica gains nothing by this that a client lacks. The warden looks only once that
 //! replica has ended, passes on only connections to the DNS port, and reads none of the bytes.
@@ -36,9 +36,9 @@ impl HandBack {
         crate::shared_file::inherit_named(VARIABLE).map(|channel| Self(channel.into()))
     }
 
-    /// `update` is as it came, with its length. Never waits.
-    pub fn give(&self, connection: impl AsFd, update: &[u8]) -> io::Result<()> {
-        send(&self.0, connection, update, SendFlags::DONTWAIT)
+    /// The `updates` are as they came, with their lengths. Never waits.
+    pub fn give(&self, connection: impl AsFd, updates: &[u8]) -> io::Result<()> {
+        send(&self.0, connection, updates, SendFlags::DONTWAIT)
     }
 }
 

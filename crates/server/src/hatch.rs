@@ -3,7 +3,7 @@
 //! Rule: no replica ever holds a listener, so none can spoil one for its successors. A thread of
 //! the warden accepts each connection and passes it on unread, over a pair of local sockets.
 //! Those that a process has not taken when it ends go to the next process of its incarnation.
-//! One that it has [handed back](crate::HandBack) goes to its successor, with the update that was read.
+//! One that it has [handed back](crate::HandBack) goes to its successor, with the updates that were read.
 
 use std::io::{self, IoSlice, IoSliceMut, PipeReader, PipeWriter};
 use std::mem::MaybeUninit;
@@ -25,8 +25,8 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
-/// The longest DNS message, with its length.
-const MAX_UPDATE_BYTES: usize = 2 + u16::MAX as usize;
+/// For the updates that go with one connection: the longest DNS message, with its length.
+pub(crate) const MAX_UPDATE_BYTES: usize = 2 + u16::MAX as usize;
 /// The wait after the system has run out of descriptors or memory.
 const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
 /// A replica that takes no connections can hold up its porter's threads, but not its warden.

@@ -10,7 +10,8 @@
 //!    The serial is such a fact too. Every denial shows it, and so does the answer to a query for the SOA.
 //!
 //! Ordinary answers may come from a version that is not yet sealed. Proofs, ZONEVERSION and the
-//! seal itself wait for the seal.
+//! seal itself wait for the seal. A [follow-up](septet_zone::proof::Ask::follow_up) asks for no freshness, and
+//! waits only for the height that it names.
 //!
 //! A query that cannot be answered so gets SERVFAIL, and its resolver asks another site. The one
 //! exception is an [`Outage`].
@@ -69,9 +70,8 @@ pub enum Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wait {
     arrived: Duration,
-    /// How long its client is taken to have waited before that.
-    spent: Duration,
     min_height: u64,
+    is_follow_up: bool,
     /// The height that it waits for, once a lease has covered it.
     need: Option<u64>,
     /// It can go on sooner if this is no longer fenced.
@@ -94,8 +94,8 @@ impl Wait {
     pub fn new(arrived: Duration) -> Wait {
         Wait {
             arrived,
-            spent: Duration::ZERO,
             min_height: 0,
+            is_follow_up: false,
             need: None,
             held_by: None,
             needs_seal: false,
@@ -103,14 +103,14 @@ impl Wait {
         }
     }
 
-    /// For the first query of a connection.
-    pub(crate) fn after_connecting(arrived: Duration, view: &View) -> Wait {
-        Wait { spent: view.connecting, ..Wait::new(arrived) }
-    }
-
     /// Whether no lease has covered it yet.
     pub fn lacks_lease(&self) -> bool {
         self.need.is_none()
+    }
+
+    /// The height whose seal it waits for, or zero.
+    pub(crate) fn awaited_seal(&self) -> u64 {
+        self.need.filter(|_| self.needs_seal).unwrap_or(0)
     }
 
     /// The height that the query itself asked for.
@@ -174,10 +174,18 @@ impl View {
         self.moves_on(wait) || self.gives_up(wait, now)
     }
 
+    /// The height that `wait` needs, if this view can tell.
+    #[inline]
+    fn needed_for(&self, wait: &Wait) -> Option<u64> {
+        let is_covered = wait.is_follow_up && !self.cut_off;
+        let needed = if is_covered { Some(0) } else { self.needed_by(wait.arrived) };
+        needed.map(|it| it.max(wait.min_height))
+    }
+
     /// Rule: only a view whose lease covers the query can lower its need, or end a hold.
     #[inline]
     fn moves_on(&self, wait: &Wait) -> bool {
-        let needed = self.needed_by(wait.arrived).map(|it| it.max(wait.min_height));
+        let needed = self.needed_for(wait);
         let Some(need) = wait.need else { return needed.is_some() };
         let Some((served, fences)) = self.source(wait) else { return false };
         let is_free = || match &wait.held_by {
@@ -234,8 +242,7 @@ impl View {
             Some(outage) => !(wait.needs_soa && outage.holds_denials()),
             None => !has_hope(),
         };
-        (self.cut_off && is_decided())
-            || now.saturating_sub(wait.arrived) + wait.spent >= self.wait_limit
+        (self.cut_off && is_decided()) || now.saturating_sub(wait.arrived) >= self.wait_limit
     }
 
     /// Whether the query turns out to be a denial that has time left to wait for its SOA.
@@ -267,11 +274,12 @@ impl View {
         let before = *wait;
         if wait.need.is_none() {
             wait.min_height = out.query.ask().map_or(0, |ask| ask.min_height);
+            wait.is_follow_up = out.query.is_follow_up();
             wait.needs_seal |= out.query.ask().is_some();
         } else if !self.moves_on(wait) {
             return None;
         }
-        let needed = self.needed_by(wait.arrived).map(|it| it.max(wait.min_height));
+        let needed = self.needed_for(wait);
         let need = wait.need.into_iter().chain(needed).min()?;
         (wait.need, wait.held_by) = (Some(need), None);
         let (served, fences) = self.source(wait).filter(|it| it.0.height() >= wait.min_height)?;

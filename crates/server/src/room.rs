@@ -67,12 +67,13 @@ pub struct DeferredQueries<To> {
     due: VecDeque<Waiting<To>>,
     next_tick: Duration,
     closing: bool,
+    awaited_seal: u64,
 }
 
 impl<To> Default for DeferredQueries<To> {
     fn default() -> Self {
         let (waiting, due) = Default::default();
-        DeferredQueries { waiting, due, next_tick: Duration::ZERO, closing: false }
+        DeferredQueries { waiting, due, next_tick: Duration::ZERO, closing: false, awaited_seal: 0 }
     }
 }
 
@@ -102,7 +103,18 @@ impl<To> DeferredQueries<To> {
         if self.waiting.is_empty() {
             self.next_tick = now + TICK;
         }
+        self.seat(query, view);
+    }
+
+    /// Anyone can ask for a height that is years away, so only fenced ones count.
+    fn seat(&mut self, query: Waiting<To>, view: &View) {
+        self.awaited_seal = self.awaited_seal.max(query.wait.awaited_seal().min(view.fenced));
         self.waiting.push(query);
+    }
+
+    /// The highest version for whose seal a query has begun to wait since the last call, if any.
+    pub fn take_awaited_seal(&mut self) -> Option<u64> {
+        Some(std::mem::take(&mut self.awaited_seal)).filter(|height| *height > 0)
     }
 
     /// Finds the waits that have ended.
@@ -148,7 +160,7 @@ impl DeferredQueries<IpAddr> {
                 Response::Wait if self.closing => front.fall_back(view, incoming, now, buffer),
                 // It has its lease, and waits for a version.
                 Response::Wait => {
-                    self.waiting.push(query);
+                    self.seat(query, view);
                     continue;
                 }
                 Response::Update | Response::Silence => None,

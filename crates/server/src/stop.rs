@@ -29,7 +29,7 @@ pub struct Grace {
     pub queries: Duration,
     /// Another server goes on with the sockets. An update over UDP that is cut short then gets no
     /// reply: `nsupdate` gives up at a SERVFAIL, but after silence it sends the same bytes again.
-    /// One that is alone on a plain TCP connection is [handed back](crate::HandBack) with that.
+    /// Those on a plain TCP connection are [handed back](crate::HandBack) with that.
     /// The replies that only [wait](Verdict::wait) are sent when they are due.
     pub has_heir: bool,
 }
@@ -108,8 +108,12 @@ pub async fn closing_without_heir(mut phase: watch::Receiver<Phase>, has_heir: A
 
 /// Whether the update with this `reply` had better get its outcome from the heir.
 pub fn is_left_to_heir(leaves_updates_to_heir: &AtomicBool, reply: &[u8]) -> bool {
-    leaves_updates_to_heir.load(Relaxed)
-        && Header::for_message_slice(reply).rcode() == Rcode::SERVFAIL
+    leaves_updates_to_heir.load(Relaxed) && !has_outcome(reply)
+}
+
+/// Whether the `reply` to an update tells its outcome.
+pub fn has_outcome(reply: &[u8]) -> bool {
+    Header::for_message_slice(reply).rcode() != Rcode::SERVFAIL
 }
 
 async fn join_within(limit: Duration, tasks: &mut JoinSet<()>) {

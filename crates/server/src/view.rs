@@ -149,11 +149,8 @@ pub struct View {
     pub cut_off: bool,
     /// It is only stalled, and grants still come. A query that no lease covers may wait for those.
     pub awaits_grants: bool,
-    /// No query waits longer.
+    /// No query waits longer, and every query may wait so long, however it came.
     pub wait_limit: Duration,
-    /// The part of that which a connection's first query is taken to have spent on its way: on a
-    /// truncated reply, a handshake, and in the warden's hands.
-    pub connecting: Duration,
 }
 
 impl View {

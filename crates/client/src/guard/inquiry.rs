@@ -19,10 +19,18 @@
 //! If the words do not bear out the serial in a denial, [`super::denials`] chooses its SOA.
 //! So it does if the denial is from below the floor, which two liars with an early seal can have raised.
 //!
+//! Only a site's first word waits until it is fresh. Each later question is a [follow-up](Ask::follow_up) for at
+//! least that height, and takes one round trip. Rule: the reply to a follow-up never counts as a first word.
+//!
 //! Rule: no answer is marked while f+1 sites may yet vouch for one, until the query's time is up.
 //! So being quick gains a liar nothing.
 
-use super::{Lie, hearing::VerifiedReply, line::Stint, sites::Sites};
+use super::{
+    Lie,
+    hearing::VerifiedReply,
+    line::{Question, Stint},
+    sites::Sites,
+};
 use crate::trust::Vouched;
 use septet_ledger::Site;
 use septet_zone::{
@@ -41,6 +49,8 @@ struct Source {
     voting_key: VotingKey,
     asks: u8,
     owes: Option<Wants>,
+    /// What it owes is the reply to a follow-up.
+    is_followed_up: bool,
     was_asked_for_proof: bool,
     /// It was marked, or worse: it is no help towards an unmarked answer.
     is_out: bool,
@@ -70,11 +80,13 @@ impl Source {
         (self.fresh, self.any, self.sure, self.tells_of_outage) = Default::default();
     }
 
-    fn ask(&mut self, wants: Wants, min_height: u64) -> Option<(Site, Ask)> {
+    fn ask(&mut self, wants: Wants, min_height: u64) -> Option<(Site, Question)> {
+        let fresh_height = self.fresh.0.filter(|_| !self.is_out).map(|[first, _]| first.height);
         self.asks += 1;
-        self.owes = Some(wants);
+        (self.owes, self.is_followed_up) = (Some(wants), fresh_height.is_some());
         self.was_asked_for_proof |= wants != Wants::Digest;
-        Some((self.site, Ask { wants, min_height }))
+        let ask = Ask { wants, min_height: min_height.max(fresh_height.unwrap_or(0)) };
+        Some((self.site, Question { ask, is_follow_up: self.is_followed_up }))
     }
 }
 
@@ -131,17 +143,17 @@ pub(super) struct QuorumRead<'a> {
     width: usize,
     /// How many more sources to ask for a proof, though one is in hand or on its way.
     extra_proofs: usize,
+    /// Sites seldom agree on the serial under load, so for that all are asked for their proofs.
+    asks_for_serial: bool,
 }
 
 impl<'a> QuorumRead<'a> {
-    /// Sites seldom agree on the serial under load, so for that all are asked for their proofs.
     pub fn new(
         sites: &'a Sites,
         (needed, threshold): (usize, usize),
         floor: u64,
         asks_for_serial: bool,
     ) -> Self {
-        let extra_proofs = if asks_for_serial { needed } else { 0 };
         let (sources, proofs) = (Vec::with_capacity(needed), Vec::with_capacity(1));
         let low_proofs = Vec::new();
         Self {
@@ -153,7 +165,8 @@ impl<'a> QuorumRead<'a> {
             needed,
             threshold,
             width: needed,
-            extra_proofs,
+            extra_proofs: 0,
+            asks_for_serial,
         }
     }
 
@@ -184,7 +197,7 @@ impl<'a> QuorumRead<'a> {
     }
 
     /// The next question to send now, if any.
-    pub fn next_ask(&mut self) -> Option<(Site, Ask)> {
+    pub fn next_ask(&mut self) -> Option<(Site, Question)> {
         let owes_proof = |source: &Source| source.owes == Some(Wants::ProofAndPauses);
         let has_proof = self.proofs.iter().any(|(_, unmarked)| *unmarked);
         let lacks_proof = !has_proof && !self.sources.iter().any(owes_proof);
@@ -198,17 +211,28 @@ impl<'a> QuorumRead<'a> {
                 return source.ask(Wants::ProofAndPauses, self.floor);
             }
         }
-        let in_play = self.sources.iter().filter(|s| s.asks > 0 && !s.is_out).count();
-        if in_play < self.width
+        if self.in_play() < self.width
             && let Some(source) = self.sources.iter_mut().find(|source| source.asks == 0)
         {
-            return source.ask(Wants::Digest, 0);
+            return match self.asks_for_serial {
+                true => source.ask(Wants::ProofAndPauses, self.floor),
+                false => source.ask(Wants::Digest, 0),
+            };
         }
         self.follow_up().or_else(|| self.ask_for_own_version())
     }
 
+    fn in_play(&self) -> usize {
+        self.sources.iter().filter(|source| source.asks > 0 && !source.is_out).count()
+    }
+
+    /// Whether it needs a site besides those that it has asked.
+    pub fn lacks_sites(&self) -> bool {
+        self.in_play() < self.needed
+    }
+
     /// In an outage the sites may stay at different versions, so each one's proof may be needed.
-    fn ask_for_own_version(&mut self) -> Option<(Site, Ask)> {
+    fn ask_for_own_version(&mut self) -> Option<(Site, Question)> {
         let is_in_hand =
             |word: Attestation| self.proofs.iter().any(|(p, _)| height(p) == word.height);
         let source = self.sources.iter_mut().find(|source| {
@@ -219,13 +243,13 @@ impl<'a> QuorumRead<'a> {
     }
 
     /// Asks again those who have spoken, and do not yet bear out the newest proof.
-    fn follow_up(&mut self) -> Option<(Site, Ask)> {
+    fn follow_up(&mut self) -> Option<(Site, Question)> {
         let unmarked = self.proofs.iter().filter(|(_, unmarked)| *unmarked);
         let proof = unmarked.map(|(proof, _)| proof).max_by_key(|proof| height(proof))?;
         self.sources.iter_mut().filter(|s| s.is_free() && !s.is_out).find_map(|source| {
-            let [first, _] = source.fresh.0?;
+            source.fresh.0?;
             if !source.fresh.finds_new_enough(proof) {
-                source.ask(Wants::ProofAndPauses, first.height.max(self.floor))
+                source.ask(Wants::ProofAndPauses, self.floor)
             } else if !source.fresh.finds_exposed(proof)
                 && self.sites.height(source.site, &source.voting_key) < height(proof)
             {
@@ -246,6 +270,8 @@ impl<'a> QuorumRead<'a> {
     pub fn hear(&mut self, site: Site, voting_key: VotingKey, testimony: Option<VerifiedReply>) {
         let Some(source) = self.sources.iter_mut().find(|s| s.site == site) else { return };
         source.owes = None;
+        let has_first_word = source.fresh.0.is_some() && source.voting_key == voting_key;
+        let testimony = testimony.filter(|_| has_first_word || !source.is_followed_up);
         source.was_asked_for_proof |= testimony.is_none();
         let testimony = testimony.unwrap_or_default();
         let (is_fresh, VerifiedReply { word, proof, low_proof, is_marked, doubts_serial, .. }) =
@@ -417,4 +443,32 @@ impl<'a> QuorumRead<'a> {
 
 fn height(proof: &Proven) -> u64 {
     proof.seal().claim.height
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reply_to_a_follow_up_counts_only_beside_a_first_word_under_the_same_key() {
+        let word = |height| {
+            let word = Some(Attestation { height, digest: [0; 32] });
+            Some(VerifiedReply { word, ..VerifiedReply::default() })
+        };
+        let heights = [[1; 32], [2; 32]].map(|later_key| {
+            let sites = Sites::default();
+            let mut inquiry = QuorumRead::new(&sites, (2, 2), 0, false);
+            let stint = Stint { connected_at: tokio::time::Instant::now(), served_probes: 0 };
+            (1..=2).for_each(|site| inquiry.admit(site, stint));
+            assert!(std::iter::from_fn(|| inquiry.next_ask()).all(|it| !it.1.is_follow_up));
+            inquiry.hear(2, [1; 32], word(7));
+            inquiry.hedge();
+            let (site, Question { ask, is_follow_up }) = inquiry.next_ask().unwrap();
+            assert_eq!((site, ask.min_height, is_follow_up), (2, 7, true));
+            inquiry.hear(2, later_key, word(8));
+            let source = &inquiry.sources[1];
+            (source.voting_key[0], source.fresh.0.map(|words| words.map(|it| it.height)))
+        });
+        assert_eq!(heights, [(1, Some([7, 8])), (1, Some([7, 7]))]);
+    }
 }

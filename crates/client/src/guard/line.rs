@@ -50,6 +50,20 @@ const RETURN: Duration = Duration::from_millis(1_500);
 /// For any reply. Only closing the connection frees its message ID.
 const OVERDUE: Duration = Duration::from_secs(10);
 
+/// What to ask one site.
+#[derive(Clone, Copy)]
+pub(super) struct Question {
+    pub ask: Ask,
+    /// See [`Ask::follow_up`].
+    pub is_follow_up: bool,
+}
+
+impl From<Ask> for Question {
+    fn from(ask: Ask) -> Self {
+        Self { ask, is_follow_up: false }
+    }
+}
+
 /// The least is asked first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
@@ -172,11 +186,18 @@ impl Line {
     }
 
     /// Unless this is false, `ear` will get exactly one [`Heard`].
-    pub fn ask(&self, core: &Core, ask: Ask, query: &Query, ear: &Arc<Ear>) -> bool {
-        self.put(core, ask, query, ear, true)
+    pub fn ask(&self, core: &Core, question: Question, query: &Query, ear: &Arc<Ear>) -> bool {
+        self.put(core, question, query, ear, true)
     }
 
-    fn put(&self, core: &Core, ask: Ask, query: &Query, ear: &Arc<Ear>, is_timed: bool) -> bool {
+    fn put(
+        &self,
+        core: &Core,
+        Question { ask, is_follow_up }: Question,
+        query: &Query,
+        ear: &Arc<Ear>,
+        is_timed: bool,
+    ) -> bool {
         let (stored_height, sent) = (core.rollbacks.stored_height(), Instant::now());
         let state = &mut *self.state();
         let Some(voting_key) = state.voting_key.filter(|_| state.owed.len() < MAX_IN_FLIGHT) else {
@@ -184,7 +205,8 @@ impl Line {
         };
         let heard = Heard { site: self.site, voting_key, ask, stored_height, reply: None };
         let id = state.owed.insert(Owed { sent, is_timed, heard, ear: Arc::downgrade(ear) });
-        let message = ask.query(id as u16, query);
+        let message =
+            if is_follow_up { Ask::follow_up } else { Ask::query }(&ask, id as u16, query);
         state.silent_since = state.silent_since.or(is_timed.then_some(sent));
         if state.unsent.is_empty() {
             self.has_unsent.notify_one();
@@ -194,7 +216,7 @@ impl Line {
         true
     }
 
-    /// Tells `probed` of each probe that finds the site's key in force.
+    /// Tells `probed` of each new connection, and of each probe that finds the site's key in force.
     pub async fn run(&self, core: &Core, probed: &Notify) {
         let mut backoff = Backoff::default();
         loop {
@@ -257,6 +279,7 @@ impl Line {
             ended = self.send(writer) => ended,
             ended = self.receive(reader, core, voting_key) => ended,
             ended = self.probe(core, probed) => ended,
+            ended = self.announce(core, &voting_key, probed) => ended,
             ended = self.follow_serial(core), if core.mode != Mode::Fresh => ended,
         }
     }
@@ -303,6 +326,25 @@ impl Line {
         }
     }
 
+    /// Tells the queries that wait of a new connection. After a change of keys it first fetches the roster,
+    /// which unlike a probe need not wait for the site's lease.
+    async fn announce(
+        &self,
+        core: &Core,
+        key: &VotingKey,
+        probed: &Notify,
+    ) -> io::Result<Infallible> {
+        let message = about_apex(core, Rtype::DNSKEY);
+        let (query, ear) = (Query::parse(&message).expect("it is a query"), Ear::new());
+        if core.trust.newest().is_some_and(|it| !it.names(self.site, key))
+            && self.put(core, Question { ask: PROBE, is_follow_up: true }, &query, &ear, false)
+        {
+            core.hear(&ear.listen().await, &query);
+        }
+        probed.notify_waiters();
+        std::future::pending().await
+    }
+
     /// Asks for the apex DNSKEY, which never changes and so never waits.
     async fn probe(&self, core: &Core, probed: &Notify) -> io::Result<Infallible> {
         let message = about_apex(core, Rtype::DNSKEY);
@@ -312,7 +354,7 @@ impl Line {
             while let Some(heard) = challenger.take() {
                 core.hear(&heard, &query);
             }
-            if self.ask(core, PROBE, &query, &ear) {
+            if self.ask(core, PROBE.into(), &query, &ear) {
                 let heard = tokio::select! {
                     biased;
                     heard = timeout(PATIENCE, ear.listen()) => heard?,
@@ -322,7 +364,7 @@ impl Line {
                 self.state().is_stale = !testimony.is_fresh();
                 self.state().served_probes += u64::from(testimony.word.is_some());
                 if let Some(challenge) = challenge(core, &testimony) {
-                    self.put(core, challenge, &query, &challenger, false);
+                    self.put(core, challenge.into(), &query, &challenger, false);
                 }
                 self.check_key(core, &heard.voting_key)?;
                 probed.notify_waiters();
@@ -343,7 +385,7 @@ impl Line {
         let ear = Ear::new();
         loop {
             let asked_at = uptime();
-            if self.put(core, PROBE, &query, &ear, false) {
+            if self.put(core, PROBE.into(), &query, &ear, false) {
                 let testimony = core.hear(&ear.listen().await, &query);
                 if let Some(word) = testimony.filter(|it| !it.is_marked).and_then(|it| it.word) {
                     self.state().vouched = Some((asked_at, word.height));

@@ -84,6 +84,7 @@ struct Record {
     quiet_until_s: AtomicU64,
 }
 
+#[cfg_attr(test, derive(Default))]
 pub(super) struct Sites(Vec<Record>);
 
 impl Sites {

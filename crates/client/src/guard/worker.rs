@@ -446,13 +446,15 @@ impl Worker {
             }
             // Whoever has come into reach is asked before anything less is settled for.
             let needs_others = !knows_all && (!is_all_fresh || inquiry.has_been_refused());
-            if needs_others || is_hedged || (has_asked && inquiry.awaited().next().is_none()) {
+            let is_short =
+                has_asked && (inquiry.lacks_sites() || inquiry.awaited().next().is_none());
+            if needs_others || is_hedged || is_short {
                 self.admit_sites(&mut inquiry, &roster, usize::MAX);
                 knows_all = true;
             }
             has_asked = true;
-            while let Some((site, ask)) = inquiry.next_ask() {
-                if !self.line(site).ask(core, ask, query, &ear) {
+            while let Some((site, question)) = inquiry.next_ask() {
+                if !self.line(site).ask(core, question, query, &ear) {
                     inquiry.hear(site, Default::default(), None);
                     self.admit_sites(&mut inquiry, &roster, usize::MAX);
                 }
@@ -493,7 +495,7 @@ impl Worker {
                     (is_hedged, hedge_gap) = (true, (2 * hedge_gap).min(MAX_HEDGE_GAP));
                     hedge_at = Instant::now() + hedge_gap;
                 }
-                () = self.probed.notified(), if is_idle || is_hedged => {}
+                () = self.probed.notified(), if is_idle || is_hedged || inquiry.lacks_sites() => {}
             }
         }
     }

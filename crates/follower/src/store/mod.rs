@@ -52,6 +52,7 @@ use septet_ledger::{
     chain::Chain,
     handover::{MIN_SEGMENTED_BYTES, segment_file_name},
 };
+use septet_server::Exposed;
 use septet_zone::trie::Trie;
 use std::{sync::Arc, time::SystemTime};
 use tokio::sync::mpsc;
@@ -351,6 +352,7 @@ impl<E: Runtime> Store<E> {
     pub async fn run(
         mut self,
         node: &Node,
+        exposed: &Exposed,
         stored: &runtime::Writer<Option<Arc<Version>>>,
         mut queue: mpsc::Receiver<ToStore>,
     ) -> anyhow::Result<()> {
@@ -390,7 +392,7 @@ impl<E: Runtime> Store<E> {
                 _ = received => {
                     if let Some(before) = stored.get().filter(|_| node.timing.is_far()) {
                         let until = stored_at + node.timing.delay / 2;
-                        self.gather(&before, until, &mut queue, &mut batch).await;
+                        self.gather(&before, (until, exposed), &mut queue, &mut batch).await;
                     }
                     stored_at = self.ctx.current();
                     let newest = batch.last().context("the pipeline has stopped")?.version.clone();
@@ -418,12 +420,12 @@ impl<E: Runtime> Store<E> {
     }
 
     /// Lets the versions that come `until` that time share the flushes of `batch`. Between far sites a
-    /// seal takes several times as long. Proofs of changed names wait for the store. So do handovers,
-    /// transfers, and the denials that guards give, so a new serial or new affairs are stored at once.
+    /// seal takes several times as long. Handovers, transfers and the denials that guards give wait for the
+    /// store, so a new serial or new affairs are stored at once. So is a version that a proof waits for.
     async fn gather(
         &self,
         before: &Version,
-        until: SystemTime,
+        (until, exposed): (SystemTime, &Exposed),
         queue: &mut mpsc::Receiver<ToStore>,
         batch: &mut Vec<ToStore>,
     ) {
@@ -438,6 +440,7 @@ impl<E: Runtime> Store<E> {
             && batch.iter().all(can_wait)
         {
             select! {
+                _ = exposed.seal_is_wanted_above(before.height()) => return,
                 next = queue.recv() => match next {
                     Some(next) => batch.push(next),
                     None => return,

@@ -170,7 +170,8 @@ pub struct Outlook {
     awaits_grants: bool,
     awaits_pledges: bool,
     wait_limit_us: u64,
-    connecting_us: u64,
+    /// Zero.
+    reserved: u64,
 }
 
 impl Outlook {
@@ -181,7 +182,7 @@ impl Outlook {
     pub(super) fn of(view: &View, recent: &[Arc<Served>]) -> (Self, Versions, Sets) {
         let View {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
-            is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit, connecting,
+            is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit,
             undecided, lease_until: _, granted_until: _, granted_since: _,
             current_until: _, clocked: _, offers_sublease: _,
         } = view.clone();
@@ -201,7 +202,7 @@ impl Outlook {
             recent: recent.iter().map(|it| named.add(it, true)).collect(),
             undecided_above: undecided.map(|Undecided { above, spared_until: _ }| above),
             wait_limit_us: wait_limit.as_micros() as u64,
-            connecting_us: connecting.as_micros() as u64,
+            reserved: 0,
             fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
         };
         (outlook, named, sets)
@@ -213,7 +214,7 @@ impl Outlook {
     pub(super) fn resolve(self, held: &Versions, sets: &Sets) -> Option<(View, Vec<VersionId>)> {
         let Self {
             exposed, last_exact, unsealed, outage, fallback, fences, fenced, newest_seal_s,
-            is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit_us, connecting_us,
+            is_catching_up, cut_off, awaits_grants, awaits_pledges, wait_limit_us, reserved: _,
             undecided_above, recent: mut named,
         } = self;
         let mut find = |id: VersionId, needs_seal: bool| {
@@ -224,7 +225,6 @@ impl Outlook {
             fences: sets.build(fences)?,
             undecided: undecided_above.map(|above| Undecided { above, spared_until: Duration::ZERO }),
             wait_limit: Duration::from_micros(wait_limit_us),
-            connecting: Duration::from_micros(connecting_us),
             fenced, newest_seal_s, is_catching_up, cut_off, awaits_grants, awaits_pledges,
             ..View::default()
         };

@@ -457,7 +457,6 @@ impl Publication {
         view.current_until = if view.fenced > published { current_until } else { Duration::ZERO };
         let (timing, query_wait) = (leases.timing(), leases.query_wait());
         let newest = self.stored.back().map_or(&view.exposed, |(_, served)| served).clone();
-        view.connecting = timing.connecting;
         view.granted_until = if is_roster_old { Duration::ZERO } else { leases.lease_until() };
         view.offers_sublease = circumstances.is_sublease_wanted;
         view.granted_since = leases.lease_since();

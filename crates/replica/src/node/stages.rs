@@ -181,7 +181,9 @@ impl Replica {
             task!(heavy("pipeline"), [], |ctx| Pipeline::new(ctx, stages, state)
                 .run(finalized, fetched)),
             task!(light("sign"), [], |_| signer.listen(links.signing.1)),
-            task!(heavy("storing"), [node, stored], |_| store.run(&node, &stored, sealed)),
+            task!(heavy("storing"), [node, exposed, stored], |_| {
+                store.run(&node, &exposed, &stored, sealed)
+            }),
             task!(heavy("fresh"), [], |ctx| publisher.run(ctx, links.leases, on_disk)),
             task!(heavy("resharing"), [], |_| resharer.run()),
             task!(heavy("fitness"), [gate, keyring], |ctx| {

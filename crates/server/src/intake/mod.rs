@@ -184,6 +184,11 @@ impl<To> Intake<To> {
         self.queue.sequencer.spent_at()
     }
 
+    /// See [`Sequencer::is_in_doubt`].
+    pub fn is_in_doubt(&self) -> bool {
+        self.queue.sequencer.is_in_doubt()
+    }
+
     /// Whether a sender that can be made to wait should be.
     pub fn is_backed_up(&self) -> bool {
         self.queue.bytes.load(Relaxed) >= MAX_UNCHECKED_BYTES

@@ -148,6 +148,11 @@ impl Sequencer {
         is_full.then(Instant::now).or(table.refused_at.map(|at| at + TIME_TO_SEND_AGAIN))
     }
 
+    /// Whether an update that has ended without an outcome still keeps its place.
+    pub fn is_in_doubt(&self) -> bool {
+        lock(&self.table).kept_names > 0
+    }
+
     pub(crate) fn keep_warm(&self) {
         crate::listener::keep_warm(&*self.table);
     }

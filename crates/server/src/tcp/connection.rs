@@ -20,13 +20,14 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Service;
+use super::bequest::{Bequest, CutShort};
 use super::output::Output;
 use crate::front::Incoming;
 use crate::intake::{self, Intake};
 use crate::listener::end_turn_if_long;
 use crate::room::{DeferredQueries, Seats};
 use crate::secondaries::Sending;
-use crate::stop::{Phase, is_left_to_heir};
+use crate::stop::{Phase, has_outcome, is_left_to_heir};
 use crate::{Response, Slot, View, Wait, uptime};
 
 /// Room made for each read.
@@ -52,14 +53,8 @@ thread_local! {
     static REPLY: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-/// A connection's only open update, which the stopping server would answer with `refusal`. Both have their lengths.
-pub struct CutShort {
-    pub update: Vec<u8>,
-    pub refusal: Vec<u8>,
-}
-
 /// Serves until the client is done or the server stops. `input` has been read already. If it
-/// `may_be_handed_back`, the connection may be left open with an update that was cut short.
+/// `may_be_handed_back`, the connection may be left open with the updates that were cut short.
 pub async fn serve(
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
@@ -111,7 +106,10 @@ async fn converse(
         let is_transferring = state.transfer.is_some();
         state.sending.take_if(|_| !is_transferring && !has_output);
         if !(wanted_bytes > 0 || is_owed || has_output || is_transferring) {
-            break;
+            match state.bequest.cut_short() {
+                None => break,
+                cut_short => return Ok(cut_short),
+            }
         }
         // A transfer may wait for a whole serial period.
         let awaits_zone = is_transferring && !has_output && phase == Phase::Serving;
@@ -130,8 +128,8 @@ async fn converse(
             alarm.as_mut().reset(due);
         }
         let mut reader = (&mut reader).take(wanted_bytes);
-        let (waiting_updates, intake, output) =
-            (&mut state.waiting_updates, &state.intake, &mut state.output);
+        let (waiting_updates, intake, output, bequest) =
+            (&mut state.waiting_updates, &state.intake, &mut state.output, &mut state.bequest);
         let move_output = poll_fn(|context| {
             if has_output
                 && let Poll::Ready(written) = pin!(output.write_to(&mut writer)).poll(context)
@@ -141,9 +139,13 @@ async fn converse(
             if *waiting_updates == 0 {
                 return Poll::Pending;
             }
-            let put = |(), reply: &[u8]| {
+            let put = |number, reply: &[u8]| {
                 *waiting_updates -= 1;
-                output.put(reply);
+                let is_left = is_left_to_heir(&service.leaves_updates_to_heir, reply);
+                if !(is_left && !is_transferring && bequest.leave(number, reply)) {
+                    bequest.settle(number, has_outcome(reply));
+                    output.put(reply);
+                }
             };
             intake.poll_replies(context, put).map(|()| Ok(Progress::Verdicts))
         });
@@ -151,10 +153,7 @@ async fn converse(
             biased;
             progress = move_output => match progress? {
                 Progress::Written => state.last_progress = Instant::now(),
-                Progress::Verdicts => match state.cut_short(has_output) {
-                    Some(cut_short) => return Ok(Some(cut_short)),
-                    None => state.have_put_verdicts(slot),
-                },
+                Progress::Verdicts => state.have_put_verdicts(slot),
             },
             next = async { state.transfer.as_mut()?.recv().await }, if is_transferring && has_room => {
                 match next {
@@ -222,13 +221,14 @@ struct Connection<'a> {
     reply: Vec<u8>,
     room: DeferredQueries<IpAddr>,
     reserve: Seats,
-    intake: Intake<()>,
+    /// Its updates go by their numbers.
+    intake: Intake<u64>,
+    updates_read: u64,
     /// The input holds a whole message, which waits for the intake.
     is_backed_up: bool,
     waiting_updates: usize,
     may_be_handed_back: bool,
-    /// Kept for that, until its verdict or another update comes.
-    only_update: Option<Vec<u8>>,
+    bequest: Bequest,
     /// A part of a message is no progress, or a byte now and then would keep a connection open.
     last_progress: Instant,
     /// When its client last sent a whole message, or was sent the verdict on an update. Replies do
@@ -240,7 +240,7 @@ impl<'a> Connection<'a> {
     fn new(
         service: &'a Service,
         client: IpAddr,
-        intake: Intake<()>,
+        intake: Intake<u64>,
         reserve: Seats,
         input: BytesMut,
     ) -> Self {
@@ -261,10 +261,11 @@ impl<'a> Connection<'a> {
             room: DeferredQueries::default(),
             reserve,
             intake,
+            updates_read: 0,
             is_backed_up: false,
             waiting_updates: 0,
             may_be_handed_back: false,
-            only_update: None,
+            bequest: Bequest::default(),
             last_progress: Instant::now(),
             last_used: Instant::now(),
         }
@@ -348,6 +349,9 @@ impl<'a> Connection<'a> {
             progress = true;
         }
         REPLY.set(std::mem::take(&mut self.reply));
+        if let Some(height) = self.room.take_awaited_seal() {
+            self.service.exposed.want_seal(height);
+        }
         if progress {
             self.last_progress = Instant::now();
         }
@@ -373,8 +377,7 @@ impl<'a> Connection<'a> {
             }
             return;
         }
-        let mut wait =
-            if self.had_message { Wait::new(now) } else { Wait::after_connecting(now, view) };
+        let mut wait = Wait::new(now);
         let incoming = Incoming::new(message, self.client, Transport::Tcp);
         let (response, transfer) =
             self.service.front.respond(view, incoming, &mut wait, now, &mut self.reply);
@@ -384,13 +387,17 @@ impl<'a> Connection<'a> {
             Response::Reply(length) => self.output.put(&self.reply[..length]),
             Response::Wait => self.hold(incoming, wait, view, now),
             Response::Update => {
+                self.updates_read += 1;
+                let number = self.updates_read;
                 let has_passed =
-                    *passes < MAX_PASSING && self.intake.pass(message, self.client, ());
+                    *passes < MAX_PASSING && self.intake.pass(message, self.client, number);
                 *passes += usize::from(has_passed);
-                if has_passed || self.intake.offer(message, self.client, ()) {
+                if has_passed || self.intake.offer(message, self.client, number) {
                     self.waiting_updates += 1;
-                    let is_kept = self.may_be_handed_back && self.waiting_updates == 1;
-                    self.only_update = is_kept.then(|| framed(message));
+                    // One that passes was sent to all sites, and gets its outcome from the others.
+                    if self.may_be_handed_back && !has_passed {
+                        self.bequest.keep(number, message, || self.intake.is_in_doubt());
+                    }
                 } else {
                     self.output.put(&intake::busy_reply(message));
                 }
@@ -419,17 +426,8 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Its only update, if the heir is to answer that and the client waits for nothing else. Call it when
-    /// verdicts have been put, into an output that `had_more`.
-    fn cut_short(&mut self, had_more: bool) -> Option<CutShort> {
-        let (update, reply) = (self.only_update.take()?, first_message(self.output.unsent())?);
-        let is_idle = !(had_more || self.room.has_waiting() || self.room.has_due())
-            && self.transfer.is_none();
-        (is_idle && is_left_to_heir(&self.service.leaves_updates_to_heir, reply))
-            .then(|| CutShort { update, refusal: framed(reply) })
-    }
-
     fn have_put_verdicts(&mut self, slot: &Slot) {
+        self.bequest.take_barred().for_each(|refusal| self.output.put(&refusal));
         self.spent_at = self.intake.spent_at();
         self.last_progress = Instant::now();
         self.last_used = self.last_progress;
@@ -441,10 +439,6 @@ impl<'a> Connection<'a> {
 
 fn is_query(message: &[u8]) -> bool {
     message.get(2).is_some_and(|flags| flags & 0xf8 == 0)
-}
-
-fn framed(message: &[u8]) -> Vec<u8> {
-    [&(message.len() as u16).to_be_bytes(), message].concat()
 }
 
 /// Each message follows two bytes with its length (RFC 1035 §4.2.2).

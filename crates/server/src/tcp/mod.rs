@@ -1,5 +1,6 @@
 //! DNS over TCP (RFC 7766) and TLS. [`Listener`] shares the port among its clients.
 
+mod bequest;
 mod connection;
 mod opening;
 mod output;

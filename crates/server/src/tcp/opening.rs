@@ -10,7 +10,8 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 
 use super::Service;
-use super::connection::{self, CutShort, READ_BYTES};
+use super::bequest::CutShort;
+use super::connection::{self, READ_BYTES};
 use crate::Slot;
 use crate::hatch::Caller;
 use crate::stop::Phase;
@@ -47,10 +48,10 @@ pub async fn serve(
         let heir = service.hand_back.as_ref();
         let served =
             connection::serve(reader, writer, input, (client, heir.is_some()), service, slot);
-        if let Some((CutShort { update, refusal }, heir)) = served.await?.zip(heir)
-            && heir.give(&stream, &update).is_err()
+        if let Some((CutShort { updates, refusals }, heir)) = served.await?.zip(heir)
+            && heir.give(&stream, &updates).is_err()
         {
-            stream.write_all(&refusal).await?;
+            stream.write_all(&refusals).await?;
         }
         return Ok(());
     }

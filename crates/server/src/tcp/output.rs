@@ -34,10 +34,6 @@ impl Output {
         self.unflushed
     }
 
-    pub fn unsent(&self) -> &[u8] {
-        &self.bytes
-    }
-
     pub fn is_full(&self) -> bool {
         self.bytes.len() >= if self.loan.is_some() { PAUSE_BYTES_WITH_LOAN } else { PAUSE_BYTES }
     }
@@ -75,4 +71,9 @@ impl Output {
         *self = Output::default();
         Ok(())
     }
+}
+
+/// `message` behind its length.
+pub fn framed(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u16).to_be_bytes(), message].concat()
 }

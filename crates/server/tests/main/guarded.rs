@@ -49,6 +49,27 @@ async fn receive(stream: &mut tls::Stream) -> Vec<u8> {
     reply
 }
 
+/// A session cannot be passed to the heir.
+#[test]
+#[should_panic(expected = "it has no outcome")]
+fn known_bug_272_an_update_on_tls_is_left_to_the_heir() {
+    let (_warden, hand_back) = septet_server::HandedBack::pair().unwrap();
+    let options = Options { limits: patient(), hand_back: Some(hand_back), ..Options::default() };
+    options.tls.set(Some(identity().into()));
+    let mut server = Fixture::with(options, bind("127.0.0.1:0"));
+    let (mut stream, _) = server.runtime.block_on(connect(server.address)).unwrap();
+    run(&server, send(&mut stream, &update(1)));
+    let (_undecided, limit) = (server.next_update(), std::time::Duration::from_millis(1));
+    server.stop_with(septet_server::Grace { updates: limit, queries: limit, has_heir: true });
+    run(&server, async {
+        assert_ne!(
+            id_and_rcode(&receive(&mut stream).await).1,
+            Rcode::SERVFAIL,
+            "it has no outcome"
+        );
+    });
+}
+
 #[test]
 fn tls_proves_the_identity_key_each_time_and_carries_proofs_that_wait() {
     let server = secured(None);

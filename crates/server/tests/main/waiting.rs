@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use domain::base::iana::{Rcode, Rtype};
 use septet_server::{Edge, Limits, Options, Sockets, View, uptime};
-use septet_zone::answer::Transport;
-use septet_zone::proof::Wants;
+use septet_zone::answer::{Query, Transport};
+use septet_zone::proof::{Ask, Body, Evidence, Wants};
 
 use crate::fixture::*;
 use crate::views::*;
@@ -88,16 +88,38 @@ fn a_wait_ends_in_a_refusal_at_the_time_limit_or_when_the_replica_is_cut_off() {
     clients.iter().for_each(|client| assert_eq!(moved(&client.receive()), (3, 1, true)));
 }
 
+/// H33.
 #[test]
-fn only_a_connections_first_query_has_spent_time_on_connecting() {
-    let hour = Duration::from_secs(3600);
-    let (server, _) =
-        serving(View { wait_limit: hour, connecting: hour, ..between(1, 2) }, patient());
+fn a_follow_up_waits_only_for_its_height_and_is_marked_by_a_site_that_is_cut_off() {
+    let (server, _) = serving(View { lease_until: Duration::ZERO, ..between(1, 3) }, patient());
+    let (tcp, query) = (Tcp::to(server.address), moving(0));
+    let follow_up = |min_height| {
+        Ask { wants: Wants::Digest, min_height }.follow_up(1, &Query::parse(&query).unwrap())
+    };
+    let height_and_mark = |reply: Vec<u8>| match Evidence::parse(&reply).unwrap() {
+        Evidence { body: Body::Digest(word), marked, .. } => (word.height, marked),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(height_and_mark(tcp.ask(&follow_up(1))), (1, false));
+    leave_waiting(&tcp, &follow_up(2));
+    server.exposed.publish(View { lease_until: Duration::ZERO, ..between(2, 3) });
+    assert_eq!(height_and_mark(tcp.receive()), (2, false));
+    server.exposed.publish(View { lease_until: Duration::ZERO, cut_off: true, ..between(2, 3) });
+    assert_eq!(height_and_mark(tcp.ask(&follow_up(2))), (2, true));
+}
+
+/// Bug 2175.
+#[test]
+fn a_proof_that_waits_says_which_seal_it_wants_and_no_other_query_does() {
+    use futures::FutureExt;
+    let (server, _) = serving(between(1, 2), patient());
     let tcp = Tcp::to(server.address);
-    assert_eq!(refused(&tcp.ask(&moving(1))), 1);
-    leave_waiting(&tcp, &moving(2));
-    server.exposed.publish(between(2, 3));
-    assert_eq!(moved(&tcp.receive()), (2, 2, false));
+    let is_wanted_above =
+        |height| server.exposed.seal_is_wanted_above(height).now_or_never().is_some();
+    leave_waiting(&tcp, &moving(1));
+    assert!(!is_wanted_above(0));
+    leave_waiting(&tcp, &asking(Wants::Digest, u64::MAX, &moving(2)));
+    assert_eq!([1, 2].map(is_wanted_above), [true, false]);
 }
 
 #[test]
@@ -257,9 +279,16 @@ fn an_update_that_is_alone_on_its_connection_is_left_to_the_heir() {
 }
 
 #[test]
-#[should_panic(expected = "Rcode::SERVFAIL")]
-fn known_bug_272_so_are_several() {
+fn so_are_several() {
     assert_eq!(reply_at_a_handover(2), None);
+    assert_eq!(reply_at_a_handover(1_000), None);
+}
+
+/// Each of them takes 25 bytes, and the heir gets 64 KiB.
+#[test]
+#[should_panic(expected = "Rcode::SERVFAIL")]
+fn known_bug_272_so_are_thousands() {
+    assert_eq!(reply_at_a_handover(3_000), None);
 }
 
 /// H27. Neither client could be handed to the heir.

@@ -23,6 +23,7 @@ pub struct Query<'a> {
     has_tsig: bool,
     is_empty: bool,
     ask: Option<Ask>,
+    is_follow_up: bool,
     well_formed: bool,
 }
 
@@ -104,6 +105,7 @@ impl<'a> Query<'a> {
             has_tsig: false,
             is_empty: word(2) == 0,
             ask: None,
+            is_follow_up: false,
             well_formed: false,
         };
         query.well_formed = read(&mut query, Reader(body), [2, 3, 4, 5].map(word)).is_some();
@@ -183,6 +185,12 @@ impl<'a> Query<'a> {
     #[inline]
     pub fn ask(&self) -> Option<&Ask> {
         self.ask.as_ref()
+    }
+
+    /// Whether it has an ask, and that is a [follow-up](Ask::follow_up).
+    #[inline]
+    pub fn is_follow_up(&self) -> bool {
+        self.is_follow_up && self.ask.is_some()
     }
 
     /// Writes a message of under 300 bytes that gets the same reply, if that is only a code with options.
@@ -274,6 +282,7 @@ impl<'a> Query<'a> {
                 (proof::OPTION_CODE, data) if self.ask.is_none() => {
                     self.ask = Some(borsh::from_slice(data).ok()?);
                 }
+                (proof::FOLLOW_UP_CODE, []) => self.is_follow_up = true,
                 // Repeated, or not empty (RFC 9660 §3.2.1).
                 (ZONEVERSION | proof::OPTION_CODE, _) => return None,
                 _ => {}

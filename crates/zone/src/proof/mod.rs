@@ -23,7 +23,8 @@ pub use self::reading::Reading;
 pub use self::size::{Unprovable, check_large_delegation, check_size};
 pub use self::verify::{Proven, Told, Verifier};
 pub use self::wire::{
-    Ask, Attestation, Body, Evidence, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof, ProvenLeaf, Wants,
+    Ask, Attestation, Body, Evidence, FOLLOW_UP_CODE, OPTION_CODE, OUTAGE_WITHOUT_SERIAL, Proof,
+    ProvenLeaf, Wants,
 };
 use crate::trie::Hash;
 

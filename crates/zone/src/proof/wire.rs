@@ -12,6 +12,8 @@ use crate::trie::{Hash, Key, Path, Trie, read_at_most};
 
 /// From the range for local use (RFC 6891 §9).
 pub const OPTION_CODE: u16 = 65_207;
+/// An empty option that makes an ask a [follow-up](Ask::follow_up).
+pub const FOLLOW_UP_CODE: u16 = 65_208;
 
 /// The text of the mark on evidence in an outage, if the replica would not show its serial.
 pub const OUTAGE_WITHOUT_SERIAL: &str = "outage without serial";
@@ -49,9 +51,19 @@ impl Ask {
     /// The message that asks this about `query`. It keeps all that an answer depends on: the
     /// question, the DO bit, and the wish for ZONEVERSION.
     pub fn query(&self, id: u16, query: &Query) -> Vec<u8> {
+        self.message(id, query, &[])
+    }
+
+    /// The same for a client that knows already that `min_height` is fresh enough. The query then waits
+    /// only for that height, and **its reply does not vouch for freshness**, marked or not.
+    pub fn follow_up(&self, id: u16, query: &Query) -> Vec<u8> {
+        self.message(id, query, &[FOLLOW_UP_CODE, 0])
+    }
+
+    fn message(&self, id: u16, query: &Query, option: &[u16]) -> Vec<u8> {
         let dnssec_ok = query.edns().is_some_and(|edns| edns.dnssec_ok);
         let version: &[u16] = if query.wants_version() { &[ZONEVERSION, 0] } else { &[] };
-        let options_bytes = 2 * version.len() as u16 + 4 + ASK_BYTES;
+        let options_bytes = 2 * (version.len() + option.len()) as u16 + 4 + ASK_BYTES;
         let flags = u16::from(dnssec_ok) << 15;
         let put = |out: &mut Vec<u8>, words: &[u16]| {
             words.iter().for_each(|it| out.extend(it.to_be_bytes()))
@@ -63,6 +75,7 @@ impl Ask {
         out.push(0);
         put(&mut out, &[Rtype::OPT.to_int(), UDP_REPLY_BYTES as u16, 0, flags, options_bytes]);
         put(&mut out, version);
+        put(&mut out, option);
         put(&mut out, &[OPTION_CODE, ASK_BYTES]);
         self.serialize(&mut out).expect("a vector takes any input");
         out

@@ -536,6 +536,72 @@ async fn a_query_is_asked_again_under_new_keys_while_two_sites_are_silent() {
     }
 }
 
+/// H33. Under load, each question that asks for freshness waits for the newest change. Here it waits for good.
+#[tokio::test]
+async fn a_query_waits_for_freshness_only_once_at_each_site() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.far_guard(&[1, 2, 3]).await;
+    for (site, height) in [(1, 10), (2, 11), (3, 12)] {
+        let [first, later] = [height, 12].map(|it| answering(version(it, it), None, |_| {}));
+        let has_spoken = std::cell::Cell::new(false);
+        stage.play(site, move |query, message| match query.qtype() {
+            Rtype::NS if query.is_follow_up() => later(query, message),
+            Rtype::NS if has_spoken.replace(true) => Some(Vec::new()),
+            Rtype::NS => first(query, message),
+            _ => None,
+        });
+    }
+    assert_eq!(ink(&guard).await, Fresh(12));
+}
+
+/// So a query at a handover can take twice as long as a site may hold it.
+#[tokio::test]
+#[should_panic(expected = "it waits for freshness again")]
+async fn known_bug_h33_nor_does_it_wait_again_when_the_keys_change() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.far_guard(&[1, 2, 3]).await;
+    let (asked, mut all_asked) = tokio::sync::mpsc::unbounded_channel();
+    for site in 1..=3 {
+        let asked = asked.clone();
+        stage.play(site, move |query, _| {
+            (query.qtype() == Rtype::NS && !query.is_follow_up()).then(|| asked.send(site));
+            None
+        });
+        stage.show(
+            site,
+            View { fenced: 11, fences: Fences::everything(), ..leased(version(10, 10)) },
+        );
+    }
+    let handover = async {
+        for _ in 1..=3 {
+            all_asked.recv().await;
+        }
+        for site in 1..=3 {
+            stage.show(site, leased(version_with(11, 11, &[2; 7], |_| {})));
+            stage.rekey(site, 2);
+        }
+    };
+    tokio::join!(ink(&guard), handover);
+    assert!(all_asked.is_empty(), "it waits for freshness again");
+}
+
+/// H33. A probe waits for the site's lease, and here it waits for good.
+#[tokio::test]
+async fn a_guard_learns_new_keys_without_waiting_for_a_probe() {
+    let stage = Stage::new(&[1, 2, 3]);
+    let guard = stage.guard(Mode::Fresh, &[1, 2, 3]).await;
+    for site in 1..=3 {
+        stage.play(site, |query, _| {
+            (query.qtype() == Rtype::DNSKEY && !query.is_follow_up()).then(Vec::new)
+        });
+    }
+    for site in 1..=3 {
+        stage.show(site, leased(version_with(11, 11, &[2; 7], |_| {})));
+        stage.rekey(site, 2);
+    }
+    until("it answers under the new keys", async || ink(&guard).await == Fresh(11)).await;
+}
+
 #[tokio::test]
 async fn the_serial_in_a_denial_includes_every_saved_update() {
     let stage = Stage::new(&[1, 2, 3]);

@@ -514,7 +514,23 @@ fn the_archive_gets_a_volume_that_comes_and_goes_within_one_flush() {
         store.replace(&log.versions[first - 1].0).await.unwrap();
         (store.newest, store.closings) =
             (Some(log.versions[first - 1].0.clone().into()), Some(to_archive));
-        store.run(&follower.node, &follower.stored, queue).await.unwrap_err();
+        store.run(&follower.node, &Default::default(), &follower.stored, queue).await.unwrap_err();
     });
     assert!(has_first(&closings.try_recv().unwrap()) && closings.try_recv().is_err());
+}
+
+/// Bug 2175.
+#[test]
+fn versions_wait_for_a_shared_flush_only_until_a_proof_wants_one_of_them() {
+    let log = Log::serving(1, 0);
+    Runner::default().start(|ctx| async move {
+        let (store, before) = (reopen(&ctx, &log).await.0, &log.versions.last().unwrap().0);
+        let ((_sender, mut queue), exposed) = (mpsc::channel(1), Exposed::default());
+        for (wanted, waits) in [(before.height(), true), (before.height() + 1, false)] {
+            let until = ctx.current() + std::time::Duration::from_secs(1);
+            exposed.want_seal(wanted);
+            store.gather(before, (until, &exposed), &mut queue, &mut Vec::new()).await;
+            assert_eq!(ctx.current() >= until, waits);
+        }
+    });
 }
