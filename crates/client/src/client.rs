@@ -15,7 +15,7 @@ use septet_ledger::{
     Site,
     update::{Refusal, limits::MAX_MESSAGE_BYTES},
 };
-use septet_server::{BEHIND_UNKNOWN, BUSY, REPEAT_WAIT, Sequencer};
+use septet_server::{BEHIND_UNKNOWN, BUSY, OVERTAKEN, REPEAT_WAIT, Sequencer};
 use std::{
     future::pending,
     pin::pin,
@@ -196,16 +196,22 @@ impl Client {
         let mut timer = pin!(sleep_until(deadline.min(start + SIGN_AGAIN)));
         let threshold = crate::cluster::threshold(self.links.len());
         // Rule: hostile sites alone cannot make a sender wait. So further signatures have until the timer.
-        let is_last_word = |(_, receipt): &(_, Option<Receipt>)| {
-            receipt.as_ref().and_then(|it| update.wait_after(it)) != Some(Wait::InDoubt)
+        let is_overtaken = |(_, receipt): &(_, Option<Receipt>), found_it_new| {
+            receipt.as_ref().is_some_and(|it| update.is_overtaken(it, found_it_new))
         };
-        let mut settled = None;
+        let is_last_word = |settled: &(_, Option<Receipt>), found_it_new| {
+            settled.1.as_ref().and_then(|it| update.wait_after(it)) != Some(Wait::InDoubt)
+                && !is_overtaken(settled, found_it_new)
+        };
+        let (mut settled, mut found_it_new) = (None, false);
         loop {
             tokio::select! {
                 biased;
                 (from, frame) = replies.receive() => {
                     let reply = frame.and_then(|frame| Reply::parse(&frame));
                     let is_signed = reply.as_ref().is_some_and(Reply::is_signed);
+                    let signed = reply.as_ref().and_then(|it| it.signed.as_ref());
+                    found_it_new |= signed.is_some_and(|it| !it.signature.is_overtaken());
                     let is_busy = reply.as_ref().map(Reply::is_busy);
                     let count = |reply| tally.count(self.links[from].0, reply, SystemTime::now());
                     let mut pause = |to: usize| {
@@ -213,7 +219,7 @@ impl Client {
                         pauses.push(sleep(backoffs[to].next_pause()).map(move |()| to));
                     };
                     settled = reply.and_then(count).or(settled);
-                    if settled.as_ref().is_some_and(is_last_word) {
+                    if settled.as_ref().is_some_and(|it| is_last_word(it, found_it_new)) {
                         break;
                     } else if is_signed {
                         if !signers.contains(&from) {
@@ -260,6 +266,10 @@ impl Client {
             }
         }
         congestion.note_outcome();
+        if settled.as_ref().is_some_and(|it| is_overtaken(it, found_it_new)) {
+            let reason = Some(OVERTAKEN.into());
+            return Some((Outcome::Unknown { until: update.expiry(), reason }, None));
+        }
         settled
     }
 }

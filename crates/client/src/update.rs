@@ -188,6 +188,7 @@ impl Update {
             message_id,
             expiry: now + lifetime,
             may_be_made_twice: false,
+            asker: Asker::Program,
         }
     }
 
@@ -247,6 +248,17 @@ pub(crate) enum Wait {
     OlderSites,
 }
 
+/// Who waits for an update's outcome.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Asker {
+    /// It wants the outcome of these very bytes.
+    Program,
+    /// A guard's client, which may have made them twice.
+    StockClient,
+    /// The same, and this guard has told their outcome before.
+    StockClientAgain,
+}
+
 /// An update that is ready to be sent, any number of times.
 #[derive(Clone, Debug)]
 pub struct SignedUpdate {
@@ -259,6 +271,7 @@ pub struct SignedUpdate {
     pub(crate) signer: Name,
     /// See [`Request::may_be_made_twice`].
     pub(crate) may_be_made_twice: bool,
+    asker: Asker,
 }
 
 impl SignedUpdate {
@@ -275,6 +288,7 @@ impl SignedUpdate {
         Ok(Self {
             signer,
             may_be_made_twice,
+            asker: Asker::Program,
             sent: sent.into(),
             bytes,
             message_id,
@@ -334,6 +348,25 @@ impl SignedUpdate {
             false if said.is_empty() => Wait::OlderSites,
             false => Wait::Asked,
         })
+    }
+
+    pub(crate) fn asked_by(self, asker: Asker) -> Self {
+        Self { asker, ..self }
+    }
+
+    /// Whether the outcome in `receipt` may be that of an earlier wish, and have been undone since.
+    ///
+    /// Rule 3.6: a site that these bytes reach late finds the outcome overtaken, so one that `found_it_new`
+    /// is believed. But that takes f+1 sites if the bytes are known to have been here before.
+    pub(crate) fn is_overtaken(&self, receipt: &Receipt, found_it_new: bool) -> bool {
+        let as_new = receipt.signatures.values().filter(|it| !it.is_overtaken()).count();
+        match self.asker {
+            Asker::Program => false,
+            Asker::StockClient => !found_it_new,
+            Asker::StockClientAgain => {
+                as_new < crate::cluster::threshold(receipt.roster.voting_keys.len())
+            }
+        }
     }
 
     /// What it may take of its registrar's quota.

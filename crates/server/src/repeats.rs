@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use crate::sequencer::paths::{Path, cut, paths};
+use crate::sequencer::paths::{Path, ancestors, paths};
 
 /// After this, the second in which an update was signed is over, even by a clock that runs 5% slow.
 pub const REPEAT_WAIT: Duration = Duration::from_millis(1_050);
@@ -72,8 +72,7 @@ impl Repeats {
         let below = |path| hasher.hash_one(Entry::Below(update.second, path));
         let (mut overlapping, mut own) = (Vec::new(), Vec::new());
         for path in paths(hasher, update.message).unwrap_or_default().0 {
-            let depth = path.iter().take_while(|label| **label != 0).count();
-            let above = (0..depth).map(|depth| cut(path, depth, 0));
+            let above = ancestors(path);
             overlapping.extend(above.clone().map(at).chain([at(path), below(path)]));
             own.extend(above.map(below).chain([at(path)]));
         }

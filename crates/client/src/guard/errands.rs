@@ -22,7 +22,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 const MAX_REMEMBERED_BYTES: usize = 128 << 20;
 /// What a remembered update is taken to cost besides two copies of its bytes, and its names.
@@ -35,7 +35,10 @@ pub(super) const AMBIGUOUS: &str = "outcome unknown: this repeats an earlier mes
 /// A local client's message, and what became of it.
 pub(super) struct Errand {
     pub update: SignedUpdate,
-    pub settled: OnceCell<Verdict>,
+    /// With the time at which it came.
+    pub settled: OnceCell<(Verdict, tokio::time::Instant)>,
+    /// The last verdict for a copy that came after that, and when the sites were asked for it.
+    pub asked_again: Mutex<Option<(Verdict, tokio::time::Instant)>>,
     hash: [u8; 32],
     from: Channel,
     /// Hashes of the names of its prerequisites and changes, unless it has a TSIG.
@@ -162,6 +165,7 @@ impl Errands {
         let errand = Arc::new(Errand {
             update,
             settled: OnceCell::new(),
+            asked_again: Mutex::default(),
             hash,
             from: from.into(),
             names,
@@ -225,7 +229,8 @@ mod tests {
         let signer = (&"quill.".parse().unwrap(), &RegistrarKey::generate("r1.".parse().unwrap()));
         let Ok(errand) = errands.find_or_sign(&message, None, from, signer) else { return false };
         errands.note_told(&message, from, &errand);
-        errand.settled.set(Verdict::of(domain::base::iana::Rcode::NOERROR)).is_ok()
+        let saved = Verdict::of(domain::base::iana::Rcode::NOERROR);
+        errand.settled.set((saved, tokio::time::Instant::now())).is_ok()
     }
 
     /// Bug 668.

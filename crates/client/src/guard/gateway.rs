@@ -10,6 +10,7 @@ use super::{
     older_sites::OlderSites,
     relay::Relay,
     signed::Signed,
+    told::Told,
 };
 use crate::{
     Client, Cluster, Outcome, RegistrarKey, SignedUpdate,
@@ -18,7 +19,7 @@ use crate::{
 use bytes::Bytes;
 use domain::base::iana::{ExtendedErrorCode, Rcode};
 use septet_ledger::update::Refusal;
-use septet_server::{Claim, REPEAT_WAIT, tsig::Authentic};
+use septet_server::{Claim, OVERTAKEN_FOR, REPEAT_WAIT, tsig::Authentic};
 use septet_zone::Name;
 use std::{
     sync::{Mutex, MutexGuard, OnceLock, PoisonError},
@@ -74,6 +75,7 @@ pub(super) struct Gateway {
     signs_plain: bool,
     errands: Mutex<Errands>,
     older_sites: OlderSites,
+    told: Told,
 }
 
 /// Connections to all sites, and a bound on the updates that wait for them.
@@ -96,7 +98,7 @@ impl Gateway {
             (Lane::new(client.sibling(cluster), LANE_KIB), Relay::new(cluster, client));
         let (origin, errands) = (cluster.origin.clone(), Errands::new(signed).into());
         let older_sites = OlderSites::new(cluster);
-        Self { own, relayed, origin, key, signs_plain, errands, older_sites }
+        Self { own, relayed, origin, key, signs_plain, errands, older_sites, told: Told::new() }
     }
 
     /// None if `message` can take nothing of any quota.
@@ -122,7 +124,12 @@ impl Gateway {
         let deadline = Instant::now() + PATIENCE;
         let verdict = match SignedUpdate::from_bytes(Bytes::copy_from_slice(message), &self.origin)
         {
-            Ok(update) => self.relayed.submit(&update, from, deadline, room).await,
+            Ok(update) => {
+                let update = self.told.recall(update);
+                let verdict = self.relayed.submit(&update, from, deadline, room).await;
+                self.told.note(&update, verdict.rcode);
+                verdict
+            }
             Err(Refusal::Unsigned) => {
                 self.sign_and_submit(message, tsig, from, deadline, room).await
             }
@@ -162,12 +169,33 @@ impl Gateway {
     }
 
     /// Copies wait for the one that is under way, so they take no room from other updates.
+    ///
+    /// Rule 3.6: a message with a TSIG that comes just after its outcome may have been made anew, so
+    /// the sites are asked again.
     async fn run(&self, errand: &Errand, deadline: Instant, room: &Room) -> Verdict {
-        let submit = async || match self.own.submit(&errand.update, deadline, room).await {
-            unknown @ Verdict { rcode: Rcode::SERVFAIL, .. } => Err(unknown),
-            verdict => Ok(verdict),
+        let came_at = Instant::now();
+        let submit = async || {
+            let update = self.told.recall(errand.update.clone());
+            let verdict = self.own.submit(&update, deadline, room).await;
+            self.told.note(&update, verdict.rcode);
+            verdict
         };
-        errand.settled.get_or_try_init(submit).await.cloned().unwrap_or_else(|unknown| unknown)
+        let is_young = |(_, at): &(_, Instant)| came_at < *at + OVERTAKEN_FOR;
+        if errand.update.may_be_made_twice && errand.settled.get().is_some_and(is_young) {
+            let mut last = errand.asked_again.lock().await;
+            last.take_if(|(_, asked_at)| *asked_at < came_at);
+            let asked_at = Instant::now();
+            return match &*last {
+                Some((verdict, _)) => verdict.clone(),
+                None => last.insert((submit().await, asked_at)).0.clone(),
+            };
+        }
+        let settle = async || match submit().await {
+            unknown @ Verdict { rcode: Rcode::SERVFAIL, .. } => Err(unknown),
+            verdict => Ok((verdict, Instant::now())),
+        };
+        let settled = errand.settled.get_or_try_init(settle).await;
+        settled.map_or_else(|unknown| unknown, |(verdict, _)| verdict.clone())
     }
 
     fn errands(&self) -> MutexGuard<'_, Errands> {

@@ -20,6 +20,7 @@ mod signed;
 mod signers;
 mod sites;
 mod tcp;
+mod told;
 mod transfer;
 mod tsig;
 mod udp;

@@ -170,7 +170,11 @@ fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
             })
         };
         let must_wait = |number: u32| (number % 5 < 2).then_some(number.is_multiple_of(5));
-        let remarks = |it| acknowledgment::Remarks { room: room(it), must_wait: must_wait(it) };
+        let remarks = |it| acknowledgment::Remarks {
+            room: room(it),
+            must_wait: must_wait(it),
+            is_overtaken: it % 10 < 2,
+        };
         let findings = Vec::from_iter((0..count).map(|number| (finding(number), remarks(number))));
         let signatures = Finding::sign_all(&findings, 3, &key);
         assert_eq!(signatures.len(), findings.len());
@@ -180,6 +184,7 @@ fn a_signature_on_a_tree_stands_for_each_of_its_findings_and_for_no_other() {
             assert!(!holds(Finding { rcode: 0, ..finding(number) }));
             assert_eq!(signature.room(), room(number));
             assert_eq!(signature.must_wait(), must_wait(number));
+            assert_eq!(signature.is_overtaken(), number % 10 < 2);
         }
     }
 }

@@ -49,6 +49,7 @@ pub struct Voice {
     pub room_bytes: i64,
     /// What it says to a client that waits itself. An earlier release says nothing.
     pub must_wait: Option<bool>,
+    pub is_overtaken: bool,
 }
 
 impl Voice {
@@ -62,6 +63,7 @@ impl Voice {
             roster: seal(incarnations, claim),
             room_bytes: i64::MAX,
             must_wait: Some(false),
+            is_overtaken: false,
         }
     }
 
@@ -73,7 +75,8 @@ impl Voice {
             Finding { zone_key: zone_key(), update, rcode: rcode.to_int(), extended_error };
         let must_wait = self.must_wait.filter(|_| acknowledgment::waits_itself(message));
         let room = Some(Room::of(self.room_bytes));
-        let said = [(finding, acknowledgment::Remarks { room, must_wait })];
+        let is_overtaken = self.is_overtaken;
+        let said = [(finding, acknowledgment::Remarks { room, must_wait, is_overtaken })];
         let signature = Finding::sign_all(&said, self.site, &self.key).remove(0);
         let signed = borsh::to_vec(&Acknowledgment { signature, roster: self.roster.clone() });
         let error = [&extended_error.to_be_bytes(), text.as_bytes()].concat();

@@ -86,14 +86,22 @@ pub struct Remarks {
     /// Whether the update's sender may learn its outcome only a second after the update came (Rule 3.6).
     /// It is told only to a client that [waits itself](WAITS_ITSELF_OPTION).
     pub must_wait: Option<bool>,
+    /// Whether a change that came within a second after the outcome was there before this request. It is
+    /// told together with `must_wait`.
+    pub is_overtaken: bool,
 }
 
 impl Remarks {
     const WAIT_LABEL: &[u8; 31] = b"septet 1 the sender has to wait";
+    /// The bits of that entry's last byte.
+    const WAITS: u8 = 1;
+    const OVERTAKEN: u8 = 2;
     const MAX_ENTRIES: usize = 3;
 
     fn entries(self) -> [Option<Hash>; Self::MAX_ENTRIES] {
-        let wait = self.must_wait.map(|it| labelled(Self::WAIT_LABEL, it.into()));
+        let overtaken = u8::from(self.is_overtaken) * Self::OVERTAKEN;
+        let bits = self.must_wait.map(|it| (u8::from(it) * Self::WAITS) | overtaken);
+        let wait = bits.map(|bits| labelled(Self::WAIT_LABEL, bits));
         [self.room.map(Room::sibling), self.room.and_then(Room::brake_sibling), wait]
     }
 }
@@ -210,8 +218,17 @@ impl TreeSignature {
 
     /// See [`Remarks::must_wait`]. An earlier release never says.
     pub fn must_wait(&self) -> Option<bool> {
+        Some(self.repeat_bits()? & Remarks::WAITS != 0)
+    }
+
+    /// See [`Remarks::is_overtaken`].
+    pub fn is_overtaken(&self) -> bool {
+        self.repeat_bits().is_some_and(|bits| bits & Remarks::OVERTAKEN != 0)
+    }
+
+    fn repeat_bits(&self) -> Option<u8> {
         let mut entries = self.path.iter().take(Remarks::MAX_ENTRIES);
-        Some(entries.find_map(|it| it.strip_prefix(Remarks::WAIT_LABEL))? != [0])
+        Some(entries.find_map(|it| it.strip_prefix(Remarks::WAIT_LABEL))?[0])
     }
 }
 

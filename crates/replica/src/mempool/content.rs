@@ -144,11 +144,14 @@ impl Mempool {
     }
 
     pub(super) fn summary<'a>(&self, held: &'a Held) -> &'a Summary {
-        held.summary.get_or_init(|| {
-            let known = self.checked(held);
-            let parsed = Vec::from_iter(self.parse_unknown(held, &known).flatten());
-            Summary::of(&held.block, known.iter().flatten().map(Verified::request).chain(&parsed))
-        })
+        held.summary.get_or_init(|| Summary::of(&held.block, self.requests(held).iter()))
+    }
+
+    /// The well-formed updates of a block, in any order.
+    pub(super) fn requests(&self, held: &Held) -> Vec<Request> {
+        let known = self.checked(held);
+        let parsed = self.parse_unknown(held, &known).flatten();
+        known.iter().flatten().map(|it| it.request().clone()).chain(parsed).collect()
     }
 
     /// The updates of a block that are not `known`, in their order. A malformed one gives nothing. They are

@@ -30,15 +30,15 @@ pub struct Held {
 pub(super) struct Summary {
     /// See [`Mempool::cost_us`](crate::mempool::Mempool::cost_us).
     pub cost_us: u32,
-    /// Those that [may be made twice](Request::may_be_made_twice).
-    pub stock: Vec<Request>,
+    /// Whether one [may be made twice](Request::may_be_made_twice).
+    pub has_stock: bool,
 }
 
 impl Summary {
     pub fn of<'a>(block: &Block, updates: impl Iterator<Item = &'a Request> + Clone) -> Self {
         let costs_us = updates.clone().map(Request::cost_us);
         let cost_us = costs_us.fold(block.batch_cost_us(), u32::saturating_add);
-        Self { cost_us, stock: updates.filter(|it| it.may_be_made_twice()).cloned().collect() }
+        Self { cost_us, has_stock: updates.into_iter().any(Request::may_be_made_twice) }
     }
 }
 

@@ -207,6 +207,12 @@ impl Mempool {
     fn tell(&self, mut answers: Vec<(Waiter, Fingerprint, Answer)>) {
         // A connection that gets all its verdicts together sends them in one packet.
         answers.sort_by_cached_key(|(waiter, ..)| waiter.owner.map(|it| it.0));
+        // A signed outcome says so itself, and a guard decides what its client is told.
+        for (waiter, _, answer) in answers.iter_mut().filter(|it| !it.0.wants_signature) {
+            if self.is_overtaken(waiter, *answer) {
+                *answer = Err(Unknown::Overtaken);
+            }
+        }
         let mut verdicts = Vec::from_iter(answers.iter().map(|(waiter, _, answer)| Verdict {
             wait: self.wait_of(waiter, *answer),
             ..verdict(*answer)
@@ -217,7 +223,9 @@ impl Mempool {
             answers.iter().zip(&mut verdicts).filter_map(|((waiter, update, answer), verdict)| {
                 (waiter.wants_signature && may_sign(*answer)).then(|| {
                     let must_wait = waiter.waits_itself.then(|| !take(&mut verdict.wait).is_zero());
-                    (*update, Remarks { room: room(waiter, *answer), must_wait }, verdict)
+                    let (room, is_overtaken) =
+                        (room(waiter, *answer), self.is_overtaken(waiter, *answer));
+                    (*update, Remarks { room, must_wait, is_overtaken }, verdict)
                 })
             });
         self.ack_signer.sign(to_sign.collect());

@@ -1,17 +1,23 @@
 //! How long the reply to an update from `nsupdate` must wait. See [`septet_server::Repeats`].
 //!
-//! Rule 3.6: a replica that cannot rule a repeat out delays the reply, and never changes it. The wait
-//! itself is spent at the sender's socket, here or at its guard, where it holds up nothing else.
+//! Rule 3.6: a replica that cannot rule a repeat out delays the reply. The wait itself is spent at the
+//! sender's socket, here or at its guard, where it holds up nothing else. Where no wait can help, the
+//! outcome is [overtaken](septet_server::Overtaken).
 
-use super::{Held, Mempool, pool::Waiter, response::Answer};
+use super::{
+    Held, Mempool,
+    pool::Waiter,
+    response::{Answer, is_for_stranger},
+};
 use septet_ledger::{Decided, update::Request};
-use septet_server::{REPEAT_WAIT, Repeatable, Repeats};
+use septet_server::{Moment, Overtaken, REPEAT_WAIT, Repeatable, Repeats};
 use std::{collections::HashMap, ops::Range, time::Duration};
 
 /// What a replica knows of the updates that `nsupdate` has signed in the last second.
 #[derive(Default)]
 pub struct StockUpdates {
     executed: Repeats,
+    overtaken: Overtaken,
     /// Each block up to this one was executed here, or is accounted for in `unsure`.
     height: Option<u64>,
     /// Whatever was acknowledged by then, anywhere, is in one of those blocks.
@@ -73,13 +79,40 @@ impl Mempool {
         })
     }
 
+    /// Whether `answer` is an outcome that was overtaken before this `waiter` asked for it.
+    pub(super) fn is_overtaken(&self, waiter: &Waiter, answer: Answer) -> bool {
+        let update = waiter.stock.as_ref().filter(|_| answer.is_ok() && !is_for_stranger(answer));
+        update.is_some_and(|it| self.stock.lock().overtaken.has(it.id().0, waiter.asked_at))
+    }
+
     /// Notes a finalized block, whichever sites its updates were sent to. Refused ones count too, since
     /// a stored refusal can be just as stale.
     pub(super) fn note_stock_updates(&self, held: &Held, decided: &[Decided]) {
-        let stock = self.summary(held).stock.iter().map(|it| (it.id(), it.clone()));
-        let mut stock = HashMap::<_, _>::from_iter(stock);
-        let decided = if stock.is_empty() { &[] } else { decided };
-        let in_order = Vec::from_iter(decided.iter().filter_map(|it| stock.remove(&it.id)));
-        self.stock.lock().executed(held.block.height, &in_order, self.node.meter.now());
+        let (now, date) = (self.node.meter.now(), Duration::from_millis(held.block.time_ms));
+        let moment = Moment { now, date };
+        let is_watching = self.stock.lock().overtaken.is_watching(moment);
+        let is_of_interest = !decided.is_empty() && (is_watching || self.summary(held).has_stock);
+        let in_order = if is_of_interest { self.in_order(held, decided) } else { Vec::new() };
+        let (stock, mut repeatable) = (&mut *self.stock.lock(), Vec::new());
+        for (update, is_saved) in in_order {
+            if is_saved {
+                stock.overtaken.note_saved(update.bytes(), moment);
+            }
+            if update.may_be_made_twice() {
+                stock.overtaken.watch(update.id().0, update.bytes(), moment);
+                repeatable.push(update);
+            }
+        }
+        if !held.block.mandates.is_empty() {
+            stock.overtaken.note_order(moment);
+        }
+        stock.executed(held.block.height, &repeatable, now);
+    }
+
+    /// The updates that a block has `decided`, and whether each was saved.
+    fn in_order(&self, held: &Held, decided: &[Decided]) -> Vec<(Request, bool)> {
+        let all = self.requests(held).into_iter().map(|it| (it.id(), it));
+        let mut all = HashMap::<_, _, foldhash::fast::RandomState>::from_iter(all);
+        Vec::from_iter(decided.iter().filter_map(|it| Some((all.remove(&it.id)?, it.is_saved))))
     }
 }

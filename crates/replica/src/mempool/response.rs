@@ -32,6 +32,8 @@ pub enum Unknown {
     /// The log had a date of its validity by mistake, before its key came into force.
     DateUsedUp,
     KeyMayCome,
+    /// It has an outcome, which [may not be this sender's](septet_server::Overtaken).
+    Overtaken,
     NoQuorum,
 }
 
@@ -184,6 +186,7 @@ pub fn verdict(answer: Answer) -> Verdict {
             "the log once had this date by mistake, before it had this key: sign it again later",
         ),
         Err(Unknown::KeyMayCome) => unknown(0, septet_server::KEY_MAY_COME),
+        Err(Unknown::Overtaken) => unknown(0, septet_server::OVERTAKEN),
         Err(Unknown::NoQuorum) => unknown(0, "not decided in time: send the same bytes again"),
     };
     Verdict { reason, ..Verdict::of(rcode) }

@@ -26,6 +26,19 @@ pub const APEX: Path = [0; DEPTH];
 /// Rule: a record counts only if some update can change what it is about. None changes anything outside
 /// its zone, or anything at the apex but the SOA's serial.
 pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<u32>, i64)> {
+    read(hasher, message, true)
+}
+
+/// Those of the changes alone.
+pub fn changed_paths(hasher: &RandomState, message: &[u8]) -> Vec<Path> {
+    read(hasher, message, false).unwrap_or_default().0
+}
+
+fn read(
+    hasher: &RandomState,
+    message: &[u8],
+    with_prerequisites: bool,
+) -> Option<(Vec<Path>, Option<u32>, i64)> {
     let u16_at = |at: usize| Some(u16::from_be_bytes(*message.get(at..)?.first_chunk()?));
     let records = usize::from(u16_at(6)?) + usize::from(u16_at(8)?);
     let is_update = message[2] & 0xf8 == 0x28 && u16_at(4)? == 1;
@@ -47,7 +60,7 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<
         let (below_zone, suffix) = labels.split_at(depth);
         let is_in_zone = suffix.iter().zip(&zone).all(|(a, b)| a.eq_ignore_ascii_case(b));
         let tests_serial = !is_change && (rtype, class) == (Rtype::SOA, Class::IN);
-        if !is_in_zone || (depth == 0 && !tests_serial) {
+        if !is_in_zone || (depth == 0 && !tests_serial) || !(is_change || with_prerequisites) {
             continue;
         }
         if depth == 0 {
@@ -91,6 +104,11 @@ pub fn paths(hasher: &RandomState, message: &[u8]) -> Option<(Vec<Path>, Option<
     glue.retain(|path| !(1..=DEPTH).any(|depth| cuts.contains(&cut(*path, depth, 0))));
     paths.extend(glue.into_iter().map(|path| cut(path, 1, 0)));
     Some((paths, serial, emptied.len() as i64 + other_deletions))
+}
+
+/// The paths above `path`, from the apex down.
+pub fn ancestors(path: Path) -> impl Iterator<Item = Path> + Clone {
+    (0..path.iter().take_while(|label| **label != 0).count()).map(move |depth| cut(path, depth, 0))
 }
 
 /// The first labels of `path`, and then `fill`.

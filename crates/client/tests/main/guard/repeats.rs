@@ -6,21 +6,25 @@ use super::{
     updates::{keyed_guard, tsig_key, update},
 };
 use crate::{
-    name,
+    name, origin,
     signing::{SAVED, Voice, framed},
     submit::receive,
 };
 use bytes::Bytes;
 use domain::{base::iana::Class, rdata::tsig::Time48, tsig::ClientTransaction};
 use septet_client::{
-    RegistrarKey,
+    RegistrarKey, Update,
     guard::{Guard, TsigKey},
 };
 use septet_ledger::update::acknowledgment;
 use septet_server::REPEAT_WAIT;
 use std::{
     collections::HashSet,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    time::SystemTime,
 };
 use tokio::{io::AsyncWriteExt, net::UdpSocket, time::Instant};
 
@@ -29,6 +33,8 @@ struct Scene {
     guard: Guard,
     tsig: domain::tsig::Key,
     shown: Arc<Mutex<HashSet<Bytes>>>,
+    /// So many sites say that any outcome is overtaken.
+    overtaken_at: Arc<AtomicU8>,
     _stage: Stage,
 }
 
@@ -37,19 +43,25 @@ impl Scene {
     fn new(must_wait: fn(u8) -> Option<bool>) -> Self {
         let (stage, folder) = (Stage::new(&ALL), tempfile::tempdir().unwrap());
         let shown = Arc::new(Mutex::new(HashSet::new()));
+        let overtaken_at = Arc::new(AtomicU8::new(0));
         for site in ALL {
-            let shown = shown.clone();
+            let (shown, overtaken_at) = (shown.clone(), overtaken_at.clone());
             stage.play(site, move |_, message| {
                 let update = acknowledgment::asked_for(&Bytes::copy_from_slice(message));
                 shown.lock().unwrap().insert(update.filter(|_| message[2] == 0x28)?);
-                let voice = Voice { must_wait: must_wait(site), ..Voice::new(site, &FIRST, 1) };
+                let is_overtaken = site <= overtaken_at.load(Relaxed);
+                let voice = Voice {
+                    must_wait: must_wait(site),
+                    is_overtaken,
+                    ..Voice::new(site, &FIRST, 1)
+                };
                 Some(voice.reply(message, SAVED).split_off(2))
             });
         }
         let key = RegistrarKey::generate(name("r1.")).save(&folder).unwrap();
         let (tsig_file, tsig) = tsig_key(folder.path());
         let guard = keyed_guard(&stage, &key, TsigKey::load(&tsig_file).ok());
-        Self { guard, tsig, shown, _stage: stage }
+        Self { guard, tsig, shown, overtaken_at, _stage: stage }
     }
 
     fn message(&self, id: u16) -> Vec<u8> {
@@ -106,4 +118,25 @@ async fn two_hostile_sites_cannot_make_a_reply_wait() {
         assert_eq!(exchange(&scene.guard, &scene.message(id)).await.header().rcode().to_int(), 0);
     }
     assert!(began.elapsed() < 20 * REPEAT_WAIT);
+}
+
+/// Bug 860. Two hostile sites can neither hide that from a guard that has told the outcome, nor feign it.
+#[tokio::test]
+async fn bytes_that_come_again_are_not_told_an_outcome_that_is_overtaken() {
+    let (scene, key) = (Scene::new(|_| Some(false)), RegistrarKey::generate(name("r1.")));
+    let with_sig0 = |_| {
+        let update = Update::new(&origin()).sign_as_nsupdate(&key, SystemTime::now());
+        update.unwrap().bytes().to_vec()
+    };
+    let kinds: [&dyn Fn(u16) -> Vec<u8>; 2] = [&with_sig0, &|id| scene.message(id)];
+    let code = async |message: &[u8], overtaken_at| {
+        scene.overtaken_at.store(overtaken_at, Relaxed);
+        exchange(&scene.guard, message).await.header().rcode().to_int()
+    };
+    for make in kinds {
+        let [first, late, told_elsewhere] = [1, 2, 3].map(make);
+        let again = [code(&first, 0).await, code(&first, 2).await, code(&first, 5).await];
+        assert_eq!(again, [0, 0, 2]);
+        assert_eq!([code(&late, 6).await, code(&told_elsewhere, 7).await], [0, 2]);
+    }
 }

@@ -174,13 +174,112 @@ fn an_update_that_has_changed_nothing_does_not_wait() {
     }
 }
 
-/// Another program undoes the change, and no reply keeps `nsupdate` from making its bytes again.
+/// A replica whose clock a test sets, and its log.
+struct Scene {
+    log: Log,
+    mempool: Arc<Mempool>,
+    clock_ms: Arc<AtomicU64>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (log, clock_ms) = (Log::serving(1, 0), Arc::new(AtomicU64::new(0)));
+        let uptime = clock_ms.clone();
+        let uptime = Arc::new(move || at(uptime.load(Relaxed)));
+        let mempool = crate::Replica::for_test_with(|config| config.uptime = uptime).mempool;
+        mempool.settle(Arc::new(log.state().clone()));
+        clock_ms.store(5_000, Relaxed);
+        Self { log, mempool, clock_ms }
+    }
+
+    fn now_s(&self) -> u32 {
+        (self.log.time_ms / 1000) as u32
+    }
+
+    fn pass(&mut self, ms: u64) {
+        self.clock_ms.fetch_add(ms, Relaxed);
+        self.log.time_ms += ms;
+    }
+
+    fn append(&mut self, is_executed: bool, fill: impl FnOnce(&mut Block)) {
+        let executed = self.log.append(fill);
+        if is_executed {
+            let block = self.log.blocks.last().unwrap().block().clone();
+            self.mempool.executed(&Held::new(block.into()), executed.as_ref());
+        }
+        self.mempool.settle(Arc::new(self.log.state().clone()));
+    }
+
+    fn execute(&mut self, updates: &[&Bytes]) {
+        self.append(true, |block| block.updates = updates.iter().copied().cloned().collect());
+    }
+
+    /// The code of the reply to `update`, when it comes a moment later.
+    fn code_of(&mut self, update: &Bytes) -> u8 {
+        self.pass(1);
+        told(&self.mempool, update.clone()).0
+    }
+}
+
+/// Bug 860. Another program undoes the change, and no reply keeps `nsupdate` from making its bytes again.
 #[test]
-#[should_panic(expected = "both are told at once")]
-fn known_bug_860_a_change_that_another_program_has_undone_is_not_repeated_in_vain() {
-    let (mempool, updates) =
-        after_a_block(true, |log, now_s| [deletion(1, "x", now_s), ordinary(log, 1, 2)]);
-    let told = updates.map(|it| told(&mempool, it));
-    assert_eq!(told.map(|(code, _)| code), [0, 0]);
-    assert!(told.iter().any(|(_, wait)| !wait.is_zero()), "both are told at once");
+fn a_change_that_another_program_has_undone_is_not_repeated_in_vain() {
+    for is_one_block in [true, false] {
+        let mut it = Scene::new();
+        let [first, unrelated] = ["ax", "y"].map(|name| deletion(1, name, it.now_s()));
+        let undoing = ordinary(&it.log, 1, 2);
+        it.execute(&[&first, &unrelated, &undoing][..2 + usize::from(is_one_block)]);
+        if !is_one_block {
+            assert_eq!(it.code_of(&first), 0);
+            it.pass(900);
+            it.execute(&[&undoing]);
+        }
+        assert_eq!([&first, &unrelated, &undoing].map(|update| it.code_of(update)), [2, 0, 0]);
+        it.pass(15_000);
+        assert_eq!(it.code_of(&first), 0, "that is a resend");
+    }
+}
+
+#[test]
+fn its_sender_is_told_an_outcome_that_is_overtaken_while_it_waits() {
+    let mut it = Scene::new();
+    let (first, undoing) = (deletion(1, "x", it.now_s()), ordinary(&it.log, 1, 2));
+    let mut sender = submit(&it.mempool, first.clone());
+    it.mempool.check_waiting();
+    it.pass(100);
+    it.execute(&[&first, &undoing]);
+    assert_eq!(sender.try_recv().unwrap().verdict.rcode.to_int(), 0);
+}
+
+#[test]
+fn only_a_change_or_an_order_within_a_second_overtakes_an_outcome() {
+    let test = |it: &Scene, id: u16, class: u8| {
+        let mut message = [id, 0x2800, 1, 1, 0, 0].map(u16::to_be_bytes).concat();
+        message.extend(b"\x05quill\0\0\x06\0\x01\x01x\xc0\x0c\0\xff\0");
+        message.extend([class, 0, 0, 0, 0, 0, 0]);
+        as_nsupdate("r1.", message, it.now_s())
+    };
+    let mut it = Scene::new();
+    let [refused, passed] = [test(&it, 1, 255), test(&it, 2, 254)];
+    it.execute(&[&refused, &passed]);
+    assert_eq!(it.code_of(&refused), 3, "a prerequisite changes nothing");
+    it.pass(1_100);
+    let later = test(&it, 3, 255);
+    it.execute(&[&later, &ordinary(&it.log, 1, 4)]);
+    assert_eq!([&refused, &later].map(|update| it.code_of(update)), [3, 2]);
+
+    let last = deletion(5, "y", it.now_s());
+    it.execute(&[&last]);
+    let order = key_order(&it.log, &site_key(1));
+    it.append(true, |block| block.mandates.push(order));
+    assert_eq!(it.code_of(&last), 2);
+}
+
+#[test]
+#[should_panic(expected = "it gets the first one's NOERROR")]
+fn known_bug_860_a_site_that_has_fetched_the_undoing_knows_of_it_too() {
+    let mut it = Scene::new();
+    let (first, undoing) = (deletion(1, "x", it.now_s()), ordinary(&it.log, 1, 2));
+    it.append(false, |block| block.updates = vec![first.clone(), undoing]);
+    assert!(it.code_of(&first) == 2, "it gets the first one's NOERROR");
 }
