@@ -126,15 +126,17 @@ impl Client {
         update: &SignedUpdate,
         deadline: Instant,
     ) -> (Outcome, Option<Receipt>) {
-        self.submit_unless(pending(), update, deadline).await.expect("it is never stopped")
+        self.submit_unless(pending(), update, deadline, || ()).await.expect("it is never stopped")
     }
 
-    /// The same, but None if `stopped` ends before the update is first sent.
+    /// The same, but None if `stopped` ends before the update is first sent. Whatever is submitted after
+    /// the call of `on_sent` is behind it on each connection.
     pub(crate) async fn submit_unless(
         &self,
         stopped: impl Future<Output = ()>,
         update: &SignedUpdate,
         deadline: impl Into<Instant>,
+        on_sent: impl FnOnce(),
     ) -> Option<(Outcome, Option<Receipt>)> {
         let unsent = |rcode, reason| {
             Some((Outcome::Refused { rcode, reason: Some(reason), sites: Vec::new() }, None))
@@ -166,7 +168,8 @@ impl Client {
         let (mut tally, sent_at) = (Tally::new(trust, update), Instant::now());
         // Thousands may wait for a permit, and need no memory for this yet.
         let settled =
-            Box::pin(self.ask_until(deadline, update, (&congestion, permit), &mut tally)).await;
+            Box::pin(self.ask_until(deadline, update, (&congestion, permit), &mut tally, on_sent))
+                .await;
         congestion.note_end(sent_at.elapsed());
         let is_known = settled.as_ref().is_some_and(|it| !matches!(it.0, Outcome::Unknown { .. }));
         let room = settled.as_ref().and_then(|it| it.1.as_ref()?.room());
@@ -182,12 +185,14 @@ impl Client {
         update: &SignedUpdate,
         (congestion, permit): (&Congestion, Permit<'_>),
         tally: &mut Tally<'_>,
+        on_sent: impl FnOnce(),
     ) -> Option<(Outcome, Option<Receipt>)> {
         let start = Some(Instant::now()).filter(|now| *now < deadline)?;
         // It holds one reply for each site at most.
         let (sender, mut replies) = channel();
         let send = |to: usize| self.links[to].1.send(update, ReplyTo::new(to, sender.clone()));
         (0..self.links.len()).for_each(send);
+        on_sent();
 
         let (mut permit, mut retry) = (Some(permit), None);
         let (mut signers, mut has_new_signer) = (Vec::new(), false);

@@ -47,6 +47,7 @@ mod receipt;
 mod rollback;
 pub mod salvage;
 pub mod script;
+mod series;
 mod signed;
 mod state_files;
 mod tally;

@@ -1,20 +1,23 @@
 //! Sending a long series of one registrar's updates, many at a time.
 //!
-//! They keep their order as those of a [`Client`] do. But an update's timeout and its signature's
-//! lifetime count from its turn, so any number may wait for each other.
+//! They keep their order as those of a [`Client`] do, but mostly without waiting for each other: each
+//! [says what it follows](crate::series), and is signed again if the sites find it out of turn. An update's
+//! timeout and its signature's lifetime count from when it is sent.
 //!
 //! Rule: once an outcome is unknown, no update is sent for the first time.
 //! `journal/pipelined-scripts.md` has the reasons.
 
 use crate::{
-    Client, Cluster, DEFAULT_LIFETIME, Outcome, Receipt, RegistrarKey, Update,
+    Client, Cluster, DEFAULT_LIFETIME, Outcome, Receipt, RegistrarKey, SignedUpdate, Update,
+    series::{Series, Turn},
     window::{Room, Window},
 };
-use septet_ledger::update::Request;
-use septet_server::Sequencer;
+use septet_ledger::update::{
+    Precedence, Predecessor, Refusal, Request, Reserve, limits::MAX_MESSAGE_BYTES,
+};
 use septet_zone::Name;
 use std::{
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, SystemTime},
 };
 use tokio::{sync::SetOnce, time::Instant};
@@ -31,14 +34,16 @@ struct Shared {
     origin: Name,
     key: RegistrarKey,
     timeout: Duration,
-    sequencer: Sequencer,
+    series: Series,
+    probe: Once,
+    is_order_enforced: SetOnce<bool>,
     window: Window,
     stopped: SetOnce<()>,
 }
 
 /// The end of one update. It keeps its room in the window until this is dropped.
 pub struct Finished {
-    /// `None` if it was never sent, because the pipeline had stopped before its turn.
+    /// `None` if it has no effect, because the pipeline had stopped before its turn.
     pub outcome: Option<Outcome>,
     /// The proof of an outcome that the sites have given.
     pub receipt: Option<Receipt>,
@@ -62,7 +67,9 @@ impl Pipeline {
             origin: cluster.origin.clone(),
             key,
             timeout,
-            sequencer: Sequencer::default(),
+            series: Series::default(),
+            probe: Once::new(),
+            is_order_enforced: SetOnce::new(),
             window,
             stopped: SetOnce::new(),
         }))
@@ -72,33 +79,87 @@ impl Pipeline {
     /// sends it, which the caller should spawn.
     pub async fn push(&self, update: Update) -> impl Future<Output = Finished> + use<> {
         let (this, shared) = (self.clone(), &self.0);
-        let lifetime = DEFAULT_LIFETIME.max(shared.timeout);
-        let sign = move |key: &_| (update.sign(key, SystemTime::now(), lifetime), Instant::now());
-        let (signed, signed_at) = sign(&shared.key);
+        let precedence = Precedence { reserve: shared.series.reserve(), follows: Vec::new() };
+        let draft = self.sign(&update, precedence);
+        let bytes = draft.signed.bytes();
         // One that the sites cannot parse has no cost, but it takes memory here.
-        let cost_us = Request::parse(signed.bytes().clone(), &shared.origin)
-            .map_or(4 * signed.bytes().len(), |request| request.cost_us() as usize);
+        let cost_us = draft.request.as_ref().map_or(4 * bytes.len(), |it| it.cost_us() as usize);
         let room = shared.window.enter(cost_us).await;
-        let place = shared.sequencer.enter(signed.bytes(), signed.claim(&shared.origin));
+        let mut turn = shared.series.enter(bytes, draft.signed.claim(&shared.origin));
         async move {
-            let Shared { client, key, timeout, window, stopped, .. } = &*this.0;
-            if !place.turn().await || stopped.initialized() {
+            let Some((outcome, receipt, took)) = this.send(&update, draft, &mut turn).await else {
                 this.stop();
                 return Finished { outcome: None, receipt: None, _room: Some(room) };
-            }
-            let signed = if signed_at.elapsed() > MAX_SIGNATURE_AGE { sign(key).0 } else { signed };
-            let sent_at = Instant::now();
-            let sending = client.submit_unless(this.stopped(), &signed, sent_at + *timeout);
-            let Some((outcome, receipt)) = sending.await else {
-                return Finished { outcome: None, receipt: None, _room: Some(room) };
             };
-            let _room = window.note_outcome(room, sent_at.elapsed());
+            let _room = this.0.window.note_outcome(room, took);
             match outcome {
                 Outcome::Unknown { .. } => this.stop(),
-                _ => place.leave_with(true, receipt.as_ref().and_then(Receipt::room)),
+                _ => turn.finish(receipt.as_ref().and_then(Receipt::room)).await,
             }
             Finished { outcome: Some(outcome), receipt, _room }
         }
+    }
+
+    /// Also gives how long the last try took. None if no signature of it can take effect.
+    async fn send(
+        &self,
+        update: &Update,
+        draft: Draft,
+        turn: &mut Turn,
+    ) -> Option<(Outcome, Option<Receipt>, Duration)> {
+        let (Shared { client, timeout, stopped, .. }, mut unsent) = (&*self.0, Some(draft));
+        loop {
+            let follows = turn.may_follow()
+                && tokio::select! {
+                    biased;
+                    is_enforced = self.is_order_enforced() => is_enforced,
+                    _ = turn.overlapped_end() => false,
+                };
+            let precedence = turn.precedence(follows).await.filter(|_| !stopped.initialized())?;
+            let is_plain = precedence == Precedence::default();
+            let Draft { signed, request, .. } = unsent
+                .take()
+                .filter(|it| it.will_do_for(&precedence))
+                .unwrap_or_else(|| self.sign(update, precedence));
+            if !is_plain && signed.bytes().len() > MAX_MESSAGE_BYTES {
+                turn.be_oldest().await;
+                continue;
+            }
+            let sent_at = Instant::now();
+            let on_sent = || request.iter().for_each(|it| turn.note_sent(Predecessor::of(it)));
+            let sending =
+                client.submit_unless(self.stopped(), &signed, sent_at + *timeout, on_sent);
+            let (outcome, receipt) = sending.await?;
+            if is_plain || !is_out_of_turn(receipt.as_ref()) {
+                return Some((outcome, receipt, sent_at.elapsed()));
+            }
+            turn.step_back().await;
+        }
+    }
+
+    fn sign(&self, update: &Update, precedence: Precedence) -> Draft {
+        let Shared { key, origin, timeout, .. } = &*self.0;
+        let lifetime = DEFAULT_LIFETIME.max(*timeout);
+        let signed = update.sign_after(&precedence, key, SystemTime::now(), lifetime);
+        let request = Request::parse(signed.bytes().clone(), origin).ok();
+        Draft { signed, request, precedence, signed_at: Instant::now() }
+    }
+
+    /// Older sites ignore what an update follows. So the first call sends an empty update, which follows
+    /// one that never comes.
+    async fn is_order_enforced(&self) -> bool {
+        self.0.probe.call_once(|| {
+            let this = self.clone();
+            tokio::spawn(async move {
+                let Shared { client, origin, timeout, is_order_enforced, .. } = &*this.0;
+                let never =
+                    Precedence { follows: vec![Predecessor::default()], ..Default::default() };
+                let probe = this.sign(&Update::new(origin), never).signed;
+                let (_, receipt) = client.decide(&probe, Instant::now() + *timeout).await;
+                let _only_once = is_order_enforced.set(is_out_of_turn(receipt.as_ref()));
+            });
+        });
+        *self.0.is_order_enforced.wait().await
     }
 
     /// Sends no further update. Those that were sent still wait for their outcomes.
@@ -110,4 +171,27 @@ impl Pipeline {
     pub async fn stopped(&self) {
         self.0.stopped.wait().await;
     }
+}
+
+/// A signature of an update, which no site has seen yet.
+struct Draft {
+    signed: SignedUpdate,
+    request: Option<Request>,
+    precedence: Precedence,
+    signed_at: Instant,
+}
+
+impl Draft {
+    /// A reserve shrinks as earlier updates end, and one that is a little too large does no harm.
+    fn will_do_for(&self, wanted: &Precedence) -> bool {
+        let parts = |it: Reserve| [it.bytes, it.deletions, it.redirections];
+        let mut pairs = parts(self.precedence.reserve).into_iter().zip(parts(wanted.reserve));
+        self.signed_at.elapsed() <= MAX_SIGNATURE_AGE
+            && self.precedence.follows == wanted.follows
+            && pairs.all(|(own, wanted)| (wanted..=wanted.saturating_mul(2)).contains(&own))
+    }
+}
+
+fn is_out_of_turn(receipt: Option<&Receipt>) -> bool {
+    receipt.is_some_and(|it| it.extended_error == Refusal::OutOfTurn.extended_error())
 }

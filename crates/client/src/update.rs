@@ -4,7 +4,8 @@ use crate::{Receipt, RegistrarKey};
 use bytes::{BufMut, Bytes};
 use domain::base::iana::{Class, Opcode, Rcode, Rtype};
 use septet_ledger::update::{
-    Directive, Refusal, Request, acknowledgment, growth_claim, limits::MAX_MESSAGE_BYTES,
+    Directive, Precedence, Refusal, Request, acknowledgment, growth_claim,
+    limits::MAX_MESSAGE_BYTES,
 };
 use septet_server::Claim;
 use septet_zone::{Name, Owner, Record, Validity, answer::UDP_REPLY_BYTES, marks::Holder};
@@ -178,8 +179,20 @@ impl Update {
     /// Each signing makes a new update, which takes effect once. So to try again, submit the
     /// result again: do not sign again.
     pub fn sign(&self, key: &RegistrarKey, now: SystemTime, lifetime: Duration) -> SignedUpdate {
+        self.sign_after(&Precedence::default(), key, now, lifetime)
+    }
+
+    /// As [`Self::sign`], for an update that the sites are to refuse if it passes earlier ones. Sites of
+    /// release 0.3.0 and before ignore that. A [`Pipeline`](crate::Pipeline) does all this by itself.
+    pub fn sign_after(
+        &self,
+        precedence: &Precedence,
+        key: &RegistrarKey,
+        now: SystemTime,
+        lifetime: Duration,
+    ) -> SignedUpdate {
         let message_id = next_message_id();
-        let message = self.encode(message_id, rand::random());
+        let message = self.encode(message_id, rand::random(), precedence);
         let bytes = append_sig0(message, key, now, lifetime);
         SignedUpdate {
             signer: key.name().clone(),
@@ -199,8 +212,10 @@ impl Update {
         key: &RegistrarKey,
         now: SystemTime,
     ) -> Result<SignedUpdate, Refusal> {
-        let (message, now_s) =
-            (self.encode(next_message_id(), rand::random()), signature_time(now));
+        let (message, now_s) = (
+            self.encode(next_message_id(), rand::random(), &Precedence::default()),
+            signature_time(now),
+        );
         let validity =
             Validity { inception: now_s.wrapping_sub(300), expiration: now_s.wrapping_add(300) };
         let signed = septet_ledger::update::sign(message, key.name(), &key.secret, validity);
@@ -208,7 +223,7 @@ impl Update {
     }
 
     /// Counts and lengths that overflow make a message far above the size limit, never sent.
-    fn encode(&self, message_id: u16, nonce: [u8; 16]) -> Vec<u8> {
+    fn encode(&self, message_id: u16, nonce: [u8; 16], precedence: &Precedence) -> Vec<u8> {
         let mut message = Vec::with_capacity(512);
         let mut offsets = HashMap::new();
         message.put_u16(message_id);
@@ -226,7 +241,10 @@ impl Update {
 
         // With EDNS, a refusal comes with its reason.
         let mut options = Vec::new();
-        for (code, data) in [(NONCE_OPTION, &nonce[..]), (acknowledgment::OPTION, &[])] {
+        let precedence = (*precedence != Precedence::default()).then(|| precedence.encode());
+        let precedence = precedence.as_deref().map(|data| (Precedence::OPTION, data));
+        let usual = [(NONCE_OPTION, &nonce[..]), (acknowledgment::OPTION, &[])];
+        for (code, data) in usual.into_iter().chain(precedence) {
             options.put_u16(code);
             options.put_u16(data.len() as u16);
             options.put_slice(data);
@@ -453,7 +471,7 @@ mod tests {
     fn only_an_update_for_a_tsig_can_be_made_twice_and_says_so() {
         let (zone, now): (Name, _) = ("quill.".parse().unwrap(), SystemTime::now());
         let (key, update) = (RegistrarKey::generate("r1.".parse().unwrap()), Update::new(&zone));
-        let message = update.encode(7, [0; 16]);
+        let message = update.encode(7, [0; 16], &Precedence::default());
         let parse = |it: SignedUpdate| Request::parse(it.bytes, &zone).unwrap();
         let own = [300, 540, 540, 600].map(|it| update.sign(&key, now, Duration::from_secs(it)));
         let adopted = [(); 2].map(|()| SignedUpdate::adopt(&message, &zone, &key, now).unwrap());

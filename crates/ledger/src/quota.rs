@@ -12,8 +12,8 @@ use crate::{
     Account, State,
     books::{self, BRAKE_LOGS, POOL, QUOTAS, USAGE},
     registry::{brake::Tallies, redirections::Gauge},
-    update::Refusal,
     update::limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
+    update::{Refusal, Reserve},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -210,17 +210,27 @@ impl Budget {
         *paid_ms = steady_ms.max(*paid_ms) + bytes.div_ceil(REWRITE_BYTES_PER_MS);
     }
 
-    /// Counts an update against the brake and the limit on redirections, unless one of them refuses it.
+    /// Counts an update against the brake and the limit on redirections, unless one of them refuses it,
+    /// or would be left with less than its `reserve`.
     pub fn admit(
         &mut self,
         books: &mut Overlay,
         steady_ms: u64,
         net_deletions: i64,
         redirections: i64,
+        reserve: Option<Reserve>,
     ) -> Result<(), Refusal> {
         let Self { owner, usage: Usage { tallies, .. }, gauge, .. } = self;
         let read = || Gauge::read(books, &tallies.redirections, *owner, steady_ms);
         let mut gauge = (redirections > 0).then(|| gauge.get_or_insert_with(read));
+        if let Some(reserve) = reserve {
+            let at_brake = || deletions_left(|key| books.get(key), (*owner, tallies), steady_ms);
+            let wanted = redirections + i64::from(reserve.redirections);
+            Refusal::OutOfTurn.unless(
+                (net_deletions <= 0 || net_deletions + i64::from(reserve.deletions) <= at_brake())
+                    && gauge.as_ref().is_none_or(|it| it.has_room_for(wanted)),
+            )?;
+        }
         let is_refused = gauge.as_mut().is_some_and(|it| it.refuses(books, redirections));
         Refusal::TooManyRedirections.unless(!is_refused)?;
         Refusal::Braked.unless(tallies.deletions.admit(books, *owner, steady_ms, net_deletions))?;
@@ -257,16 +267,10 @@ fn room_bytes<'a>(books: impl Fn(&Key) -> Option<&'a [u8]> + Copy, owner: Owner)
 
 fn deletions_left<'a>(
     books: impl Fn(&Key) -> Option<&'a [u8]> + Copy,
-    owner: Owner,
+    (owner, tallies): (Owner, &Tallies),
     steady_ms: u64,
 ) -> i64 {
-    let used = || {
-        Usage::of(books, owner).tallies.deletions.in_last_hour(
-            books,
-            (BRAKE_LOGS, owner),
-            steady_ms,
-        )
-    };
+    let used = || tallies.deletions.in_last_hour(books, (BRAKE_LOGS, owner), steady_ms);
     let limit = crate::DeletionLimit::of(books, Some(owner)).per_hour(books);
     limit.map_or(i64::MAX, |limit| (limit as i64 - used()).max(0))
 }
@@ -277,7 +281,8 @@ pub struct Rooms(pub(crate) Overlay, pub(crate) u64);
 impl Rooms {
     /// See [`State::deletions_left`].
     pub fn deletions(&self, owner: Owner) -> i64 {
-        deletions_left(|key| self.0.get(key), owner, self.1)
+        let books = |key: &Key| self.0.get(key);
+        deletions_left(books, (owner, &Usage::of(books, owner).tallies), self.1)
     }
 
     /// See [`State::room_bytes`].
@@ -304,7 +309,8 @@ impl State {
 
     /// How many more delegations the brake lets the key of `owner` take out of the DNS.
     pub fn deletions_left(&self, owner: Owner) -> i64 {
-        deletions_left(|key| self.books.get(key), owner, self.progress.clock.steady_ms)
+        let (tallies, steady_ms) = (self.usage(owner).tallies, self.progress.clock.steady_ms);
+        deletions_left(|key| self.books.get(key), (owner, &tallies), steady_ms)
     }
 
     /// Why the updates of `account` are not executed for now, if they are not.

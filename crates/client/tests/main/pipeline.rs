@@ -1,21 +1,22 @@
 //! Long series of updates, against scripted replicas.
 
 use super::{
-    signing::{SAVED, Voice},
-    submit::{DEAD, FOREVER, replica},
+    signing::{Answer, SAVED, Voice},
+    submit::{DEAD, FOREVER, listen, receive, replica},
     *,
 };
 use domain::base::iana::Rcode;
 use futures::{FutureExt, future::join_all};
 use septet_client::{Outcome, Pipeline, RegistrarKey, Update, script};
+use septet_ledger::update::{Predecessor, Refusal, Request};
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
-use tokio::{sync::Semaphore, task::unconstrained};
+use tokio::{io::AsyncWriteExt, sync::Semaphore, task::unconstrained, time::timeout};
 
 const AMPLE_BYTES: i64 = 1 << 29;
 const SHORT: Duration = Duration::from_secs(3);
@@ -139,4 +140,118 @@ async fn an_update_that_waits_for_room_at_the_sites_is_not_sent_after_a_stop() {
     let sent = join_all(open).await.iter().filter(|it| it.outcome.is_some()).count();
     assert!(sent <= 1, "{sent} were sent, with one permit");
     assert!(matches!(second.await.unwrap().outcome, Some(Outcome::Saved { .. })));
+}
+
+/// Sites that decide in rounds, as the ledger does if each name server `nNNN.` takes one byte of a quota.
+#[derive(Default)]
+struct Rounds {
+    is_hostile: bool,
+    /// They are of a release that ignores what an update follows.
+    is_old: bool,
+    room: usize,
+    count: usize,
+    outcomes: Vec<(Predecessor, Answer)>,
+    saved: Vec<usize>,
+}
+
+impl Rounds {
+    fn decide(&mut self, request: &Request) -> Answer {
+        let refused = |why: Refusal| (why.rcode(), why.extended_error(), "");
+        let known = |update| self.outcomes.iter().find(|it| it.0 == update).map(|it| it.1);
+        if let Some(outcome) = known(Predecessor::of(request)) {
+            return outcome;
+        }
+        let precedence =
+            if self.is_old { Default::default() } else { request.precedence().unwrap() };
+        let has_had_turn = |it: &_| known(*it).is_some_and(|it| it != refused(Refusal::OutOfTurn));
+        let server = request.bytes().windows(6).find(|it| it.starts_with(b"\x04n") && it[5] == 0);
+        let number: Option<usize> =
+            server.and_then(|it| str::from_utf8(&it[2..5]).ok()?.parse().ok());
+        let (left, reserve) = (self.room - self.saved.len(), precedence.reserve.redirections);
+        let outcome = match number {
+            _ if !precedence.follows.iter().all(has_had_turn) => refused(Refusal::OutOfTurn),
+            Some(_) if reserve > 0 && left <= reserve as usize => refused(Refusal::OutOfTurn),
+            Some(_) if left == 0 => refused(Refusal::OverQuota),
+            _ => SAVED,
+        };
+        self.saved.extend(number.filter(|_| outcome == SAVED));
+        self.outcomes.push((Predecessor::of(request), outcome));
+        outcome
+    }
+
+    /// Sends 40 updates together, of which each adds its number as a server of the name `label(number)`.
+    async fn play(self, label: fn(usize) -> String) -> Self {
+        let rounds = Arc::new(Mutex::new(self));
+        let mut ports = vec![DEAD; 4];
+        for site in [1, 2] {
+            let (rounds, voice, listener) =
+                (rounds.clone(), Voice::new(site, &[1; 4], 1), listen().await);
+            ports[usize::from(site) - 1] = listener.1;
+            tokio::spawn(async move {
+                let mut stream = listener.0.accept().await.unwrap().0;
+                while let Some(first) = receive(&mut stream).await {
+                    let mut block = vec![first];
+                    while timeout(ROUND, stream.peek(&mut [0])).await.is_ok() {
+                        block.push(receive(&mut stream).await?);
+                    }
+                    let replies = rounds.lock().unwrap().reply(block, &voice);
+                    stream.write_all(&replies).await.ok()?;
+                }
+                Some(())
+            });
+        }
+        let key = RegistrarKey::generate(name("r1."));
+        let (pipeline, mut open) = (Pipeline::parallel(&cluster(ports), key, FOREVER), Vec::new());
+        for number in 0..40 {
+            let text = format!("add {}.quill. 60 NS n{number:03}.\nsend", label(number));
+            let update = script::parse(&text, &origin()).unwrap().remove(0);
+            open.push(tokio::spawn(pipeline.push(update).await));
+        }
+        for (number, finished) in join_all(open).await.into_iter().enumerate() {
+            let is_saved = matches!(finished.unwrap().outcome.unwrap(), Outcome::Saved { .. });
+            assert_eq!(is_saved, rounds.lock().unwrap().saved.contains(&number));
+        }
+        std::mem::take(&mut *rounds.lock().unwrap())
+    }
+
+    fn reply(&mut self, mut block: Vec<bytes::Bytes>, voice: &Voice) -> Vec<u8> {
+        self.count += usize::from(voice.site == 1);
+        if self.is_hostile {
+            block.reverse();
+        }
+        let reply = |message: bytes::Bytes| {
+            voice.reply(&message, self.decide(&Request::parse(message.clone(), &origin()).unwrap()))
+        };
+        block.into_iter().flat_map(reply).collect()
+    }
+}
+
+const ROUND: Duration = Duration::from_millis(30);
+
+/// Bug 102. A round of ordering takes 150 ms between sites that are 25 ms apart.
+#[tokio::test]
+async fn attempts_on_one_name_go_together() {
+    let rounds = Rounds { room: 1_000, ..Rounds::default() }.play(|_| "ink".into()).await;
+    assert_eq!(rounds.saved, Vec::from_iter(0..40));
+    assert!(150 * rounds.count <= 2_000, "the last attempt takes {} rounds", rounds.count);
+}
+
+/// Bug 31.
+#[tokio::test]
+async fn updates_of_one_name_keep_their_order_at_sites_that_reverse_each_block() {
+    for is_old in [false, true] {
+        let rounds = Rounds { is_hostile: true, is_old, room: 1_000, ..Rounds::default() };
+        let rounds = rounds.play(|_| "ink".into()).await;
+        assert_eq!(rounds.saved, Vec::from_iter(0..40));
+        assert!(rounds.outcomes.len() <= 3 * 40);
+    }
+}
+
+/// Bug 31. The sites tell of ample room, as they do to a back end.
+#[tokio::test]
+async fn the_first_updates_get_the_last_room_at_sites_that_reverse_each_block() {
+    let rounds = Rounds { is_hostile: true, room: 20, ..Rounds::default() };
+    let mut saved = rounds.play(|number| format!("name{number}")).await.saved;
+    saved.sort_unstable();
+    assert_eq!(saved, Vec::from_iter(0..20));
 }

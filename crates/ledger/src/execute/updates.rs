@@ -11,7 +11,7 @@ use crate::{
     legacy,
     outcomes::{Floors, Outcomes},
     quota::{Budget, Pool},
-    update::{Directory, Plan, Refusal, Request, Verified},
+    update::{Directory, Plan, Refusal, Request, Reserve, Verified},
 };
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -224,9 +224,11 @@ impl Run<'_> {
             self.results.deferred.push(decided);
             return None;
         }
-        let outcome = match self.plan(&sender.job(&update), planned) {
-            Ok(plan) => self.carry_out(plan, &sender.account),
-            Err(refusal) => Some(Err(refusal)),
+        // It pays for its plan even if it is out of turn, since that may have been made ahead.
+        let plan = self.plan(&sender.job(&update), planned);
+        let outcome = match (self.check_turn(request), plan) {
+            (Ok(reserve), Ok(plan)) => self.carry_out(plan, &sender.account, reserve),
+            (Err(refusal), _) | (_, Err(refusal)) => Some(Err(refusal)),
         };
         let Some(outcome) = outcome else {
             self.results.crowded_out.push(decided);
@@ -239,6 +241,17 @@ impl Run<'_> {
         budget(&mut self.budgets, owner).change(&mut self.pool, |usage| usage.outcomes += 1);
         self.results.decided.push(Decided { is_saved: outcome.is_ok(), ..decided });
         Some(())
+    }
+
+    /// Gives what `request` reserves for earlier updates, if anything.
+    fn check_turn(&self, request: &Request) -> Result<Option<Reserve>, Refusal> {
+        if legacy::updates::ignores_precedence(self.progress.level) {
+            return Ok(None);
+        }
+        let precedence = request.precedence()?;
+        let has_had_turn = |earlier| self.outcomes.has_had_turn(self.books, earlier);
+        Refusal::OutOfTurn.unless(precedence.follows.iter().all(has_had_turn))?;
+        Ok(Some(precedence.reserve).filter(|it| *it != Reserve::default()))
     }
 
     fn plan(&mut self, job: &Job, planned: Option<Planned>) -> Result<Plan, Refusal> {
@@ -256,11 +269,20 @@ impl Run<'_> {
 
     /// Applies the quotas, which are those of the names' owners, and then the brake, which is that of
     /// the sender's `account`. Gives no outcome if the pool has no room.
-    fn carry_out(&mut self, plan: Plan, account: &Account) -> Option<Outcome> {
+    fn carry_out(
+        &mut self,
+        plan: Plan,
+        account: &Account,
+        reserve: Option<Reserve>,
+    ) -> Option<Outcome> {
         let sender = account.owner;
         for &(owner, bytes) in &plan.growth_bytes {
             self.read_budget(owner);
             let budget = &self.budgets[&owner];
+            let leaves = |it: Reserve| budget.has_room_for(&self.pool, bytes + i64::from(it.bytes));
+            if bytes > 0 && !reserve.is_none_or(leaves) {
+                return Some(Err(Refusal::OutOfTurn));
+            }
             if !budget.has_room_for(&self.pool, bytes) {
                 return (!budget.is_held_by(&self.pool)).then_some(Err(Refusal::OverQuota));
             }
@@ -268,8 +290,8 @@ impl Run<'_> {
         let Self { zone, books, recorder, progress, pool, budgets, .. } = self;
         if !legacy::updates::has_no_brake(progress.level) {
             let (budget, steady_ms) = (budget(budgets, sender), progress.clock.steady_ms);
-            if let Err(why) = budget.admit(books, steady_ms, plan.net_deletions, plan.redirections)
-            {
+            let Plan { net_deletions, redirections, .. } = plan;
+            if let Err(why) = budget.admit(books, steady_ms, net_deletions, redirections, reserve) {
                 return Some(Err(why));
             }
         }

@@ -21,6 +21,11 @@ pub(crate) fn overlooks_redirections(level: Level) -> bool {
     level < Level::V10
 }
 
+/// Below level 10 an update's [precedence](crate::update::Precedence) is an unknown EDNS option.
+pub(crate) fn ignores_precedence(level: Level) -> bool {
+    level < Level::V10
+}
+
 /// To a level that lacks `directive`, its record is an ordinary TXT record.
 pub(crate) fn lacks(level: Level, directive: &Directive) -> bool {
     match directive {

@@ -18,7 +18,7 @@ use crate::{
     index::Index,
     legacy,
     quota::{Budget, Pool},
-    update::Request,
+    update::{Predecessor, Refusal, Request},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::RandomState;
@@ -103,10 +103,18 @@ fn find<'a>(
     index: &Index,
     request: &Request,
 ) -> Option<Entry> {
-    let (expiry, id) = (request.validity().expiration, page::id_of(request));
-    let in_page = |height| page::find(books(&page::key(expiry, height))?, &id);
-    let found = index.pages_of(expiry, page::start_of(&id)).find_map(in_page);
+    let found = find_in_pages(&books, index, request.validity().expiration, page::id_of(request));
     found.or_else(|| legacy::outcomes::find(books, request))
+}
+
+fn find_in_pages<'a>(
+    books: impl Fn(&Key) -> Option<&'a [u8]>,
+    index: &Index,
+    expiry: u32,
+    id: page::Id,
+) -> Option<Entry> {
+    let in_page = |height| page::find(books(&page::key(expiry, height))?, &id);
+    index.pages_of(expiry, page::start_of(&id)).find_map(in_page)
 }
 
 /// The outcomes of one block, and those before it.
@@ -132,6 +140,13 @@ impl<'a> Outcomes<'a> {
     /// Whether `books` have an outcome of `request`.
     pub fn is_remembered(&self, books: &Overlay, request: &Request) -> bool {
         find(|key| books.get(key), self.index, request).is_some()
+    }
+
+    /// Whether that update has got an outcome, and was not out of turn itself.
+    pub fn has_had_turn(&self, books: &Overlay, &Predecessor { expiry, id }: &Predecessor) -> bool {
+        let earlier = || find_in_pages(|key| books.get(key), self.index, expiry, id);
+        let entry = self.new.get(&(expiry, id)).copied().or_else(earlier);
+        entry.is_some_and(|it| it.outcome != Err(Refusal::OutOfTurn))
     }
 
     /// The caller counts it in the [`Usage`] of `account`, whose present key has signed `request`.

@@ -77,9 +77,14 @@ impl Gauge {
         Self { owner, steady_ms, limit, left, has_raised_alarm: false }
     }
 
+    /// Whether the limit leaves room for so many `redirections`.
+    pub fn has_room_for(&self, redirections: i64) -> bool {
+        self.limit.per_hour().is_none() || redirections <= self.left
+    }
+
     /// Whether the limit refuses an update with so many `redirections`. That raises the alarm.
     pub fn refuses(&mut self, books: &mut Overlay, redirections: i64) -> bool {
-        let refuses = self.limit.per_hour().is_some() && redirections > self.left;
+        let refuses = !self.has_room_for(redirections);
         if refuses {
             self.raise_alarm(books);
         }

@@ -123,6 +123,11 @@ pub enum Refusal {
          limit allows; wait, or ask the operators for set-quota --redirections-per-hour"
     )]
     TooManyRedirections = 55,
+    #[error(
+        "the update has come before one that it follows, or would take the room that it reserves: \
+         sign it again when the earlier updates have their outcomes"
+    )]
+    OutOfTurn = 56,
 
     // Roles, holds, locks and reservations.
     #[error("the name is locked: only an order of the registry's operators can change it")]
@@ -177,6 +182,7 @@ impl Refusal {
             Self::Locked => ExtendedErrorCode::from_int(49_163),
             Self::Reserved => ExtendedErrorCode::from_int(49_164),
             Self::HeldByOthers => ExtendedErrorCode::from_int(49_165),
+            Self::OutOfTurn => ExtendedErrorCode::from_int(49_166),
             _ if [Rcode::REFUSED, Rcode::NOTAUTH].contains(&self.rcode()) => {
                 ExtendedErrorCode::PROHIBITED
             }

@@ -5,6 +5,7 @@ use super::{
     directive::{Authority, Directory},
     limits::{MAX_MESSAGE_BYTES, MAX_RECORDS},
     plan::Plan,
+    precedence::Precedence,
     sig0::{self, Sig0},
     wire::{self, Fields, HEADER_BYTES, Reader, Sections},
 };
@@ -16,7 +17,7 @@ use domain::base::{
     iana::{Class, Opcode, Rtype},
 };
 use septet_zone::{Draft, Name, Owner, Validity, names::below, nsec3, trie::Key, trie::Overlay};
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 /// Names an update: a hash of the bytes that its signature covers.
 ///
@@ -51,8 +52,16 @@ struct Parsed {
     account_key: Key,
     cost_us: u32,
     labels: usize,
-    edns_version: u8,
+    edns: Edns,
     only_deletes: bool,
+}
+
+/// What an OPT record says.
+#[derive(Debug, Default)]
+struct Edns {
+    version: u8,
+    /// Where its options are.
+    options: Range<usize>,
 }
 
 static ID: Purpose = Purpose::new("septet 1 update");
@@ -75,7 +84,7 @@ impl Parsed {
             only_deletes &=
                 index < counts.prcount().into() || class != Class::IN && rtype != Rtype::TXT;
         }
-        let (sig_start, edns_version) = find_sig(&mut reader, counts.adcount())?;
+        let (sig_start, edns) = find_sig(&mut reader, counts.adcount())?;
 
         let (body, record) = bytes.split_at(sig_start.unwrap_or(bytes.len()));
         Refusal::WrongZone.unless(zclass == Class::IN && zone_name(body)? == *origin)?;
@@ -84,17 +93,7 @@ impl Parsed {
         let sig0 = Sig0::parse(record)?;
         let (cost_us, labels) = cost::cost_us(body, records_start, counts, bytes.len(), origin)?;
         let (body_bytes, id, account_key) = (body.len(), UpdateId([0; 32]), Key::default());
-        Ok(Self {
-            body_bytes,
-            bytes,
-            sig0,
-            id,
-            account_key,
-            cost_us,
-            labels,
-            edns_version,
-            only_deletes,
-        })
+        Ok(Self { body_bytes, bytes, sig0, id, account_key, cost_us, labels, edns, only_deletes })
     }
 
     fn covered(&self) -> Vec<u8> {
@@ -167,7 +166,21 @@ impl Request {
 
     /// Zero if it has no OPT record.
     pub(crate) fn edns_version(&self) -> u8 {
-        self.0.edns_version
+        self.0.edns.version
+    }
+
+    /// What it says of earlier updates, which is usually nothing.
+    pub fn precedence(&self) -> Result<Precedence, Refusal> {
+        let mut options = Reader::from_ref(&self.0.bytes[self.0.edns.options.clone()]);
+        while let (Ok(code), Ok(length)) = (options.parse_u16_be(), options.parse_u16_be()) {
+            if code == Precedence::OPTION {
+                return Precedence::decode(options.peek(length.into())?);
+            }
+            if options.advance(length.into()).is_err() {
+                break;
+            }
+        }
+        Ok(Precedence::default())
     }
 
     /// When its signature is valid.
@@ -330,10 +343,10 @@ fn zone_name(body: &[u8]) -> Result<Name, Refusal> {
     wire::name(&mut reader)
 }
 
-/// Reads the additional section to the message's end, and gives the start of its SIG and the EDNS
-/// version. Records other than OPT, TSIG and SIG are ignored, as RFC 2136 section 2.6 allows.
-fn find_sig(reader: &mut Reader, count: u16) -> Result<(Option<usize>, u8), Refusal> {
-    let (mut sig_start, mut edns_version) = (None, None);
+/// Reads the additional section to the message's end, and gives the start of its SIG and its OPT.
+/// Records other than OPT, TSIG and SIG are ignored, as RFC 2136 section 2.6 allows.
+fn find_sig(reader: &mut Reader, count: u16) -> Result<(Option<usize>, Edns), Refusal> {
+    let (mut sig_start, mut edns) = (None, None);
     for _ in 0..count {
         // The signature comes last (RFC 2931 section 3.1).
         Refusal::Malformed.unless(sig_start.is_none())?;
@@ -343,11 +356,14 @@ fn find_sig(reader: &mut Reader, count: u16) -> Result<(Option<usize>, u8), Refu
             Rtype::TSIG => return Err(Refusal::Tsig),
             Rtype::SIG => sig_start = Some(start),
             // RFC 6891 section 6.1.1
-            Rtype::OPT if edns_version.is_some() => return Err(Refusal::Malformed),
-            Rtype::OPT => edns_version = Some(fields.ttl.to_be_bytes()[1]),
+            Rtype::OPT if edns.is_some() => return Err(Refusal::Malformed),
+            Rtype::OPT => {
+                let options = fields.rdata.pos()..reader.pos();
+                edns = Some(Edns { version: fields.ttl.to_be_bytes()[1], options });
+            }
             _ => {}
         }
     }
     Refusal::Malformed.unless(reader.remaining() == 0)?;
-    Ok((sig_start, edns_version.unwrap_or(0)))
+    Ok((sig_start, edns.unwrap_or_default()))
 }

@@ -15,6 +15,7 @@ mod operators;
 mod order_counts;
 mod parallel;
 mod pauses;
+mod precedence;
 mod previews;
 mod quotas;
 mod raise;

@@ -1,10 +1,11 @@
 //! Keeps the order of one sender's updates, whatever hostile sites do.
 //!
-//! A signed update does not say what came before it, so a site that has two can have either executed
+//! A stock update does not say what came before it, so a site that has two can have either executed
 //! first. **Rule:** an update is shown to no site that may be hostile until the earlier ones that it
 //! *overlaps* have their outcomes. Two overlap if a name in one is at or below a name in the other.
 //! An address that is added also overlaps all of its delegation, whose glue is limited. Near a quota,
-//! [all must keep their order](crate::quota_order).
+//! [all must keep their order](crate::quota_order). A sender that signs its updates itself can name the
+//! [overlapped](Place::overlapped) ones in each instead, and the sites then refuse any other order.
 //!
 //! The sender at the far end of a connection may have sent more before it learns that an update has
 //! no outcome. So such an update keeps its names and its place in the order, until the same bytes come
@@ -18,6 +19,7 @@ pub(crate) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
+use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
@@ -127,7 +129,8 @@ struct Entry {
     number: u64,
     expired_s: Option<u32>,
     paths: Vec<Path>,
-    earlier: Vec<End>,
+    /// The updates that it overlaps, by their numbers, and last its turn in the quota, with none.
+    earlier: Vec<(Option<NonZeroU64>, End)>,
     /// At most so many names were looked at to find those.
     looked_at: usize,
     end: End,
@@ -220,7 +223,8 @@ impl Sequencer {
         let is_early = claim.as_ref().is_some_and(|it| it.is_early)
             || earlier.iter().any(|(number, _)| table.early.contains(number));
         let looked_at = earlier.capacity();
-        let mut earlier = Vec::from_iter(earlier.into_iter().map(|(_, end)| end));
+        let mut earlier =
+            Vec::from_iter(earlier.into_iter().map(|(number, end)| (NonZeroU64::new(number), end)));
         if is_early {
             table.early.insert(number);
             // Rule: an update that requires a serial which the zone has reached cannot take effect after
@@ -241,7 +245,7 @@ impl Sequencer {
             }
             let ticket =
                 Ticket { number: arrival, id, most: Amount { bytes: most_bytes, deletions } };
-            earlier.push(table.with_account(&signer, |it| it.enter(&ticket, left)));
+            earlier.push((None, table.with_account(&signer, |it| it.enter(&ticket, left))));
             Some((signer, ticket))
         });
         let entry = Arc::new(Entry {
@@ -318,7 +322,7 @@ impl Place {
     /// Waits until the update may be sent. False if it may not, because it could pass an earlier
     /// one whose outcome has stayed unknown.
     pub async fn turn(&self) -> bool {
-        for end in self.0.as_ref().map_or(&[][..], |entry| &entry.earlier) {
+        for (_, end) in self.earlier() {
             if !*end.wait().await {
                 break;
             }
@@ -326,10 +330,39 @@ impl Place {
         self.turn_now() == Some(true)
     }
 
+    /// The part of [`Self::turn`] that is for the quota. It is enough for an update whose signature says
+    /// that it follows the [overlapped](Self::overlapped) ones.
+    pub async fn turn_in_quota(&self) -> bool {
+        match self.earlier().last() {
+            Some((None, turn)) => *turn.wait().await,
+            _ => true,
+        }
+    }
+
+    /// None if it overlaps nothing, whatever comes.
+    pub fn number(&self) -> Option<u64> {
+        Some(self.0.as_ref()?.number)
+    }
+
+    /// The numbers of the open updates that it came right behind, in their order.
+    pub fn overlapped(&self) -> impl Iterator<Item = u64> {
+        self.earlier().iter().filter_map(|(number, _)| number.map(NonZeroU64::get))
+    }
+
+    /// The most that it can take of a quota and the brake, and how many names it has.
+    pub fn claim(&self) -> (Amount, usize) {
+        let of = |it: &Entry| Some((it.claim.as_ref()?.1.most, it.paths.len()));
+        self.0.as_deref().and_then(of).unwrap_or_default()
+    }
+
+    fn earlier(&self) -> &[(Option<NonZeroU64>, End)] {
+        self.0.as_ref().map_or(&[], |entry| &entry.earlier)
+    }
+
     /// What [`Self::turn`] gives, unless it must wait.
     pub(crate) fn turn_now(&self) -> Option<bool> {
         let Some(entry) = &self.0 else { return Some(true) };
-        for end in &entry.earlier {
+        for (_, end) in &entry.earlier {
             if !*end.get()? {
                 lock(&entry.table).refused_at.get_or_insert_with(Instant::now);
                 return Some(false);
@@ -344,7 +377,7 @@ impl Place {
     /// The memory that it takes at most. That also bounds the time that entering took.
     pub(crate) fn bytes(&self) -> usize {
         let bytes =
-            |it: &Entry| (it.looked_at + 1) * size_of::<End>() + it.paths.len() * NAME_BYTES;
+            |it: &Entry| (it.looked_at + 1) * size_of::<(u64, End)>() + it.paths.len() * NAME_BYTES;
         self.0.as_deref().map_or(0, bytes)
     }
 
