@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
+use septet_zone::Owner;
 use slab::Slab;
 
 use crate::verdict::{BUSY, BUSY_ERROR, Verdict};
@@ -23,6 +24,8 @@ pub struct Reply {
     pub verdict: Verdict,
     /// The update was genuine and undecided, and this was its first sender here.
     pub was_first: bool,
+    /// Who has signed it, if that has been checked.
+    pub registrar: Option<Owner>,
 }
 
 /// Where the [`Reply`] to one update goes. Dropping it says that there is no room for that sender.
@@ -47,7 +50,7 @@ pub(crate) struct Awaited<T> {
 
 impl From<Verdict> for Reply {
     fn from(verdict: Verdict) -> Self {
-        Self { verdict, was_first: false }
+        Self { verdict, was_first: false, registrar: None }
     }
 }
 

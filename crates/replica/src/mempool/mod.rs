@@ -234,7 +234,8 @@ impl Mempool {
             if is_owed_one && verdict.option.is_none() {
                 verdict = response::verdict(Err(Unknown::NotReady));
             }
-            waiter.sender.send(Reply { verdict, was_first: waiter.is_first });
+            let (was_first, registrar) = (waiter.is_first, waiter.owner);
+            waiter.sender.send(Reply { verdict, was_first, registrar });
         }
     }
 

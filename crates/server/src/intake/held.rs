@@ -3,38 +3,16 @@
 //! Their signatures have not been checked. So each connection has only a little memory for them, and
 //! one that has brought a registrar's update may borrow more. Beyond that it is not read.
 
-use std::sync::Arc;
-
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::loans::{Borrower, Loan, Loans};
 use crate::sequencer::Place;
 
 /// About 30 ordinary updates, and 2,700.
 const OWN_BYTES: usize = 48 << 10;
 const LOAN_BYTES: usize = 4 << 20;
-const LOANS: usize = 32;
-
-/// The memory that all connections of a server borrow from. Clones share it.
-#[derive(Clone)]
-pub struct Loans(Arc<Semaphore>);
-
-impl Default for Loans {
-    fn default() -> Self {
-        Self(Semaphore::new(LOANS).into())
-    }
-}
-
-/// One connection's part of that memory, until it is dropped.
-pub type Loan = OwnedSemaphorePermit;
-
-impl Loans {
-    pub fn borrow(&self) -> Option<Loan> {
-        self.0.clone().try_acquire_owned().ok()
-    }
-}
 
 /// An update whose wait is over, and what its [`Place::turn`] has said.
 type Released<T> = (T, Place, bool);
@@ -60,7 +38,13 @@ impl<T: Send + 'static> HeldBack<T> {
     }
 
     /// Borrows from `loans` if it needs to.
-    pub fn push(&mut self, update: T, bytes: usize, place: Place, loans: Option<&Loans>) {
+    pub fn push(
+        &mut self,
+        update: T,
+        bytes: usize,
+        place: Place,
+        loans: Option<(&Loans, Borrower)>,
+    ) {
         let bytes = bytes + place.bytes();
         let turn = async move {
             let may_go = place.turn().await;
@@ -69,7 +53,7 @@ impl<T: Send + 'static> HeldBack<T> {
         self.turns.push(turn.boxed());
         self.bytes += bytes;
         if self.bytes >= OWN_BYTES && self.loan.is_none() {
-            self.loan = loans.and_then(Loans::borrow);
+            self.loan = loans.and_then(|(loans, borrower)| loans.borrow(borrower));
         }
     }
 
@@ -101,7 +85,11 @@ mod tests {
     #[test]
     fn only_so_many_connections_hold_more_than_a_little() {
         let (loans, sequencer) = (Loans::default(), Sequencer::default());
-        let filled = |loans| {
+        const LOANS: usize = 32;
+        let registrars = std::cell::Cell::new(0);
+        let filled = |loans: Option<_>| {
+            let registrar = septet_zone::Owner(registrars.replace(registrars.get() + 1));
+            let loans = loans.map(|it| (it, Some(registrar)));
             let mut held = HeldBack::new();
             while held.has_room() {
                 held.push((), 16 << 10, sequencer.enter(&[], None), loans);

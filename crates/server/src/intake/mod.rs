@@ -8,6 +8,7 @@
 //! an update is submitted only a stub of its message is kept, and [`Updates`] bounds how many wait.
 
 mod held;
+mod loans;
 mod submitted;
 #[cfg(test)]
 mod tests;
@@ -30,7 +31,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use self::held::HeldBack;
-pub use self::held::{Loan, Loans};
+pub use self::loans::{Borrower, Loan, Loans};
 use self::submitted::{Open, Submitted, Waiting};
 use crate::listener::{end_turn, end_turn_if_long, end_turn_in_rush, keep_warm, yield_within_turn};
 use crate::lobby::Lobby;
@@ -146,7 +147,7 @@ impl<To> Queue<To> {
         if let Poll::Ready(due) = submitted.poll_due(context) {
             return Poll::Ready(Some(due));
         }
-        let (open, Reply { verdict, was_first }) = ready!(submitted.poll_next(context));
+        let (open, Reply { verdict, was_first, .. }) = ready!(submitted.poll_next(context));
         // One sender has nobody to take turns with, and its later updates would pass those that wait.
         let is_friend =
             was_first && verdict.rcode == Rcode::NOERROR && submitted.standing.is_none();
@@ -187,6 +188,11 @@ impl<To> Intake<To> {
     /// See [`Sequencer::is_in_doubt`].
     pub fn is_in_doubt(&self) -> bool {
         self.queue.sequencer.is_in_doubt()
+    }
+
+    /// The registrar of the last update that came first by this queue, and has had its verdict.
+    pub fn registrar(&self) -> Borrower {
+        self.queue.submitted().registrar
     }
 
     /// Whether a sender that can be made to wait should be.
@@ -355,9 +361,10 @@ impl<To: Send + 'static> Clerk<To> {
     }
 
     /// Nothing is lent to strangers.
-    fn lender(&self) -> Option<&Loans> {
-        let slot = &self.queue.submitted().slot;
-        slot.as_ref().filter(|slot| slot.has_undecided_update()).and(self.loans.as_ref())
+    fn lender(&self) -> Option<(&Loans, Borrower)> {
+        let Submitted { slot, registrar, .. } = &*self.queue.submitted();
+        slot.as_ref().filter(|slot| slot.has_undecided_update())?;
+        Some((self.loans.as_ref()?, *registrar))
     }
 
     fn answer(&self, waiting: Waiting<To>, place: Option<Place>, verdict: Verdict) {
@@ -392,7 +399,10 @@ impl<To: Send + 'static> Clerk<To> {
         let mut submitted = self.queue.submitted();
         submitted.queued -= 1;
         let (_, reply) = submitted.insert(waiting, place, was_first);
-        (Some(verdict.map(move |verdict| reply.send(Reply { verdict, was_first }))), Check::Usual)
+        (
+            Some(verdict.map(move |verdict| reply.send(Reply { was_first, ..verdict.into() }))),
+            Check::Usual,
+        )
     }
 
     /// After a signature check, since queries share this thread. Gives the rest that is due besides.

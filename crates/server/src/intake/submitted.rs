@@ -10,6 +10,7 @@ use septet_zone::answer::Query;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::loans::Borrower;
 use super::withheld::Withheld;
 use crate::mailbox::{Awaited, Reply, ReplyTo};
 use crate::rush::ThrottleState;
@@ -61,6 +62,7 @@ pub struct Submitted<To> {
     /// Its one sender is *proven* if it has lately sent a genuine update that nobody had
     /// brought before. This is then the number of copies that it may yet send.
     pub proven: Option<u8>,
+    pub registrar: Borrower,
     /// Its last update was [sent to all sites](crate::Prospect::SentToAll).
     pub sends_to_all: bool,
     /// The last update that was held back, while any is.
@@ -80,6 +82,7 @@ impl<To> Submitted<To> {
             standing,
             slot,
             proven,
+            registrar: None,
             sends_to_all,
             last_held,
             is_closed,
@@ -162,7 +165,8 @@ impl<To> Submitted<To> {
     /// The next update whose verdict is in. Those that are held back behind it may then go.
     pub fn poll_next(&mut self, context: &Context) -> Poll<(Open<To>, Reply)> {
         let (mut open, reply) = ready!(self.awaited.poll_next(context));
-        let Reply { verdict, was_first } = &reply;
+        let Reply { verdict, was_first, registrar } = &reply;
+        self.registrar = registrar.filter(|_| *was_first).or(self.registrar);
         open.place.take().into_iter().for_each(|it| it.leave(verdict.rcode != Rcode::SERVFAIL));
         self.proven = match self.proven {
             _ if *was_first && self.slot.is_some() => Some(COPIES_WHILE_PROVEN),

@@ -11,11 +11,18 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use tokio::task::{AbortHandle, Id};
+use tokio::time::Instant;
 
 use super::Slot;
 
 /// Further ones are counted, so that a hostile registrar or listed host cannot take every slot.
 const MAX_UNCOUNTED_PER_SOURCE: usize = 64;
+
+/// A search for a source's idlest connection finds one in so many, so that closing one takes constant time.
+const SEARCHED_PER_FOUND: usize = 16;
+
+/// The lowest is closed first.
+type Rank = (bool, (bool, Instant));
 
 /// A source's connections, less those that are uncounted for being listed, and when that last
 /// changed. Of equals, the source that has been unchanged for longest is the greatest.
@@ -35,9 +42,29 @@ struct Source {
     open: HashMap<Id, (Arc<Slot>, AbortHandle)>,
     listed: usize,
     load: Load,
+    /// The idlest is the last. One whose rank has changed since is passed over.
+    found: Vec<(Rank, Id)>,
 }
 
 impl Source {
+    fn idlest(&mut self) -> Id {
+        let rank = |slot: &Slot| (slot.is_listed, slot.rank());
+        while let Some((then, task)) = self.found.pop() {
+            if self.open.get(&task).is_some_and(|(slot, _)| rank(slot) == then) {
+                return task;
+            }
+        }
+        let mut all = Vec::from_iter(self.open.iter().map(|(task, (slot, _))| (rank(slot), *task)));
+        let further = all.len() / SEARCHED_PER_FOUND;
+        all.select_nth_unstable_by_key(further, |(rank, _)| *rank);
+        let lowest = &mut all[..=further];
+        lowest.sort_unstable_by_key(|(rank, _)| *rank);
+        // A new connection ranks above an ordinary one that is idle, but below any other.
+        let is_ordinary = |((is_listed, (is_busy, _)), _): &(Rank, Id)| !is_listed && !is_busy;
+        self.found = lowest[1..].iter().copied().filter(is_ordinary).rev().collect();
+        lowest[0].1
+    }
+
     /// It is at most the load. Updates come and go too often to keep this in the index.
     fn counted(&self) -> usize {
         let privileged = self.open.values().filter(|(slot, _)| slot.is_listed || slot.rank().0);
@@ -93,9 +120,8 @@ impl Slots {
     }
 
     fn close_one_of(&mut self, address: IpAddr) {
-        let open = self.sources[&address].open.iter();
-        let idlest = open.min_by_key(|(_, (slot, _))| (slot.is_listed, slot.rank()));
-        self.remove(*idlest.expect("a source is dropped with its last connection").0);
+        let task = self.sources.get_mut(&address).expect("it has connections").idlest();
+        self.remove(task);
     }
 
     fn change(&mut self, address: IpAddr, change: impl FnOnce(&mut Source)) {

@@ -432,7 +432,7 @@ impl<'a> Connection<'a> {
         self.last_progress = Instant::now();
         self.last_used = self.last_progress;
         if slot.has_brought_update() {
-            self.output.borrow_if_full(&self.service.output_loans);
+            self.output.borrow_if_full(&self.service.output_loans, || self.intake.registrar());
         }
     }
 }

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::intake::{Loan, Loans};
+use crate::intake::{Borrower, Loan, Loans};
 
 /// With this much unsent, nothing more is read or answered until the client takes some.
 const PAUSE_BYTES: usize = 32 << 10;
@@ -50,9 +50,9 @@ impl Output {
     }
 
     /// Call it after verdicts have been put.
-    pub fn borrow_if_full(&mut self, lender: &Loans) {
+    pub fn borrow_if_full(&mut self, lender: &Loans, borrower: impl FnOnce() -> Borrower) {
         if self.loan.is_none() && self.is_full() {
-            self.loan = lender.borrow();
+            self.loan = lender.borrow(borrower());
         }
     }
 

@@ -80,7 +80,7 @@ impl Batches for Desk {
         let verdict = self.take(message, true);
         tokio::spawn(async move {
             let verdict = verdict.await;
-            reply.send(Reply { was_first: !verdict.is_of_forgery(), verdict })
+            reply.send(Reply { was_first: !verdict.is_of_forgery(), ..verdict.into() })
         });
     }
 }
