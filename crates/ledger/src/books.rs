@@ -56,6 +56,12 @@ pub(crate) const REPLAY_FLOORS: Key = key(0x68);
 pub(crate) const USAGE: Key = key(0x6c);
 /// The sum of what the registrars without a quota of their own have used.
 pub(crate) const POOL: Key = key(0x6d);
+/// How many registrars have the default quota.
+pub(crate) const POOL_MEMBERS: Key = {
+    let mut key = POOL;
+    key[1] = 1;
+    key
+};
 /// Present while the search for outcomes to forget is part of the way through them.
 pub(crate) const FORGETTING: Key = key(0x6e);
 /// The same for the pages of outcomes.

@@ -5,12 +5,13 @@
 //!
 //! The one exception is the pool. A default quota that suits a large registrar, given to hundreds, is
 //! more than a site's memory. So those who have the default also share [`POOL_QUOTAS`] of them. While
-//! that is used up, each has only the small part of its quota that is reserved for it. Others have brought
+//! that is used up, each still has its equal share of it, which no other can take. Others have brought
 //! that about, so an update for which the pool has no room is never refused: it gets no outcome.
 
 use crate::{
-    Account, State,
-    books::{self, BRAKE_LOGS, POOL, QUOTAS, USAGE},
+    Account, Level, State,
+    books::{self, BRAKE_LOGS, POOL, POOL_MEMBERS, QUOTAS, REGISTRARS, USAGE},
+    legacy,
     registry::{brake::Tallies, redirections::Gauge},
     update::limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
     update::{Refusal, Reserve},
@@ -24,8 +25,8 @@ use serde::{Deserialize, Serialize};
 
 /// The size of the pool, in default quotas. So no three registrars can use it up.
 const POOL_QUOTAS: i64 = 4;
-/// The default quota is so many times the part of it that no other registrar can take away.
-const RESERVED_PART: i64 = 128;
+/// No share is smaller than it would be among so many.
+const MAX_COUNTED_MEMBERS: i64 = 512;
 
 /// The limits of one registrar. Operators set them for one registrar, or for all that have none.
 #[derive(
@@ -75,25 +76,39 @@ impl Quota {
 type Amounts = [i64; 2];
 
 /// What all registrars with the default quota have used.
-#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Pool(Amounts);
+#[derive(PartialEq)]
+pub(crate) struct Pool {
+    used: Amounts,
+    members: i64,
+}
 
 impl Pool {
     pub fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>) -> Self {
-        books(&POOL).map(books::decode).unwrap_or_default()
+        let members = books(&POOL_MEMBERS).map_or(MAX_COUNTED_MEMBERS, books::decode);
+        let used = books(&POOL).map(books::decode).unwrap_or_default();
+        Self { used, members: members.clamp(1, MAX_COUNTED_MEMBERS) }
+    }
+
+    /// Call it when registrars have been added, or given a quota of their own.
+    pub fn count_members(books: &mut Overlay, level: Level) {
+        if !legacy::work::has_no_shares_of_pool(level) {
+            let has_default = |it: &Account| !books.contains(&books::owner_key(QUOTAS, it.owner));
+            let count = books::accounts(books.iter_from(&REGISTRARS)).filter(has_default).count();
+            books.put(POOL_MEMBERS, Some(books::encode(&(count as i64))));
+        }
     }
 
     /// Counts `usage` in place of `budget`'s, if that registrar has a part in the pool.
     fn book(&mut self, budget: &Budget, usage: Usage) {
         if budget.is_pooled {
             let (before, after) = (budget.usage.amounts(), usage.amounts());
-            self.0 = std::array::from_fn(|k| self.0[k] + after[k] - before[k]);
+            self.used = std::array::from_fn(|k| self.used[k] + after[k] - before[k]);
         }
     }
 
     pub fn write(&self, books: &mut Overlay) {
         if *self != Self::of(|key| books.get(key)) {
-            books.put(POOL, Some(books::encode(self)));
+            books.put(POOL, Some(books::encode(&self.used)));
         }
     }
 }
@@ -170,9 +185,9 @@ impl Budget {
         let quota = [i64::from(self.quota.growth_mib) << 20, self.quota.outcomes.into()];
         let used = self.usage.amounts();
         std::array::from_fn(|k| {
-            let in_pool =
-                if self.is_pooled { POOL_QUOTAS * quota[k] - pool.0[k] } else { i64::MAX };
-            (quota[k] - used[k]).min(in_pool.max(quota[k] / RESERVED_PART - used[k]))
+            let all = POOL_QUOTAS * quota[k];
+            let in_pool = if self.is_pooled { all - pool.used[k] } else { i64::MAX };
+            (quota[k] - used[k]).min(in_pool.max(all / pool.members - used[k]))
         })
     }
 

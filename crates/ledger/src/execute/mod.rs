@@ -420,6 +420,7 @@ impl Ledger {
             return;
         }
         let held_ttl_s = import::take(&mut self.books, &mut self.zone);
+        crate::quota::Pool::count_members(&mut self.books, self.progress.level);
         self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
         Caches::begin(&mut self.zone, &mut self.books, &self.cluster.genesis.settings, held_ttl_s);
     }

@@ -14,6 +14,7 @@ use crate::{
     history,
     keys::Caches,
     operators::{Action, Decision, Mandate, Objection, Office},
+    quota::Pool,
     salt, undelegated,
 };
 use septet_zone::{
@@ -148,6 +149,7 @@ fn to_level_10(ledger: &mut Ledger) {
     if super::orders::may_have_thawed(&ledger.books) {
         ledger.books.put(books::LAST_THAW, Some(books::encode(&ledger.progress.latest_date_s())));
     }
+    Pool::count_members(&mut ledger.books, Level::V10);
     ledger.progress.level = Level::V10;
 }
 

@@ -13,6 +13,11 @@ pub(crate) fn has_free_glue_leaves(level: Level) -> bool {
     level < Level::V10
 }
 
+/// Below level 10 the members of the pool are not counted, so each has only the least part reserved.
+pub(crate) fn has_no_shares_of_pool(level: Level) -> bool {
+    level < Level::V10
+}
+
 /// Below level 10 an update cannot overdraw its allowance for held glue.
 pub(crate) fn glue_overdraft_bytes(level: Level) -> Option<usize> {
     (level < Level::V10).then_some(0)

@@ -6,6 +6,7 @@ use crate::{
     chain::{Author, Recorder},
     keys::{Caches, KeyObjection, ZoneKeys},
     legacy, outcomes,
+    quota::Pool,
     registry::{brake, redirections},
     ticker::Ticker,
 };
@@ -112,6 +113,7 @@ impl Office<'_> {
             Action::SetQuota { registrar, quota } => {
                 let account = registrar.as_ref().map(|name| self.account(name)).transpose()?;
                 quota.write(self.books, account.map(|account| account.owner));
+                Pool::count_members(self.books, self.progress.level);
             }
             Action::SetDelays(table) => {
                 Objection::Invalid.unless(table.check(self.cluster.genesis.sites.len()).is_ok())?;
@@ -168,6 +170,7 @@ impl Office<'_> {
         let owner = registrar.map(|name| self.account(name)).transpose()?.map(|it| it.owner);
         self.books.put(DeletionLimit::key(owner), Some(books::encode(deletions)));
         quota.iter().for_each(|quota| quota.write(self.books, owner));
+        Pool::count_members(self.books, self.progress.level);
         Ok(())
     }
 
@@ -227,6 +230,7 @@ impl Office<'_> {
         let dates_before_key = self.progress.clock.dates_had();
         let (registrar, earlier_keys) = (new.clone(), Vec::new());
         self.write(Account { owner, registrar, dates_before_key, earlier_keys, suspended: false });
+        Pool::count_members(self.books, self.progress.level);
         Ok(())
     }
 
