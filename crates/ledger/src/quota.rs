@@ -14,7 +14,7 @@ use crate::{
     legacy,
     registry::{brake::Tallies, redirections::Gauge},
     update::limits::{REWRITE_BURST_BYTES, REWRITE_BYTES_PER_MS},
-    update::{Refusal, Reserve},
+    update::{Growth, Refusal, Reserve},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_zone::{
@@ -130,6 +130,14 @@ pub struct Usage {
 impl Usage {
     fn of<'a>(books: impl Fn(&Key) -> Option<&'a [u8]>, owner: Owner) -> Self {
         books(&books::owner_key(USAGE, owner)).map(books::decode).unwrap_or_default()
+    }
+
+    /// Rule: the leaves of glue give back no more than they have taken, since those from an import, or
+    /// from before level 10, have taken nothing.
+    pub(crate) fn grow(&mut self, growth: Growth) {
+        let glue_bytes = growth.glue_bytes.max(-self.tallies.glue_bytes);
+        self.tallies.glue_bytes += glue_bytes;
+        self.growth_bytes += glue_bytes + growth.other_bytes;
     }
 
     fn amounts(&self) -> Amounts {
@@ -253,6 +261,13 @@ impl Budget {
             gauge.count(books, &mut tallies.redirections, redirections);
         }
         Ok(())
+    }
+
+    /// What `growth` would take of the quota.
+    pub fn charge_for(&self, growth: Growth) -> i64 {
+        let mut after = self.usage;
+        after.grow(growth);
+        after.growth_bytes - self.usage.growth_bytes
     }
 
     /// An update that adds nothing is never refused for the quota.

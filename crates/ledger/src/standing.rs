@@ -82,7 +82,7 @@ impl State {
 
     fn standing_of(&self, owner: Owner, registrar: String) -> Standing {
         let (books, steady_ms) = (|key: &Key| self.books.get(key), self.progress.clock.steady_ms);
-        let Tallies { deletions, redirections } = self.usage(owner).tallies;
+        let Tallies { deletions, redirections, .. } = self.usage(owner).tallies;
         Standing {
             registrar,
             role: Role::of(books, owner),

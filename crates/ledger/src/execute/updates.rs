@@ -276,9 +276,10 @@ impl Run<'_> {
         reserve: Option<Reserve>,
     ) -> Option<Outcome> {
         let sender = account.owner;
-        for &(owner, bytes) in &plan.growth_bytes {
+        for &(owner, growth) in &plan.growth {
             self.read_budget(owner);
             let budget = &self.budgets[&owner];
+            let bytes = budget.charge_for(growth);
             let leaves = |it: Reserve| budget.has_room_for(&self.pool, bytes + i64::from(it.bytes));
             if bytes > 0 && !reserve.is_none_or(leaves) {
                 return Some(Err(Refusal::OutOfTurn));
@@ -295,8 +296,8 @@ impl Run<'_> {
                 return Some(Err(why));
             }
         }
-        for &(owner, bytes) in &plan.growth_bytes {
-            budget(budgets, owner).change(pool, |usage| usage.growth_bytes += bytes);
+        for &(owner, growth) in &plan.growth {
+            budget(budgets, owner).change(pool, |usage| usage.grow(growth));
         }
         recorder.note_idle_deletions(books, sender, &plan.idle_deletions);
         let author = (Author::Registrar(sender), account.earlier_keys.len() as u32);

@@ -7,7 +7,7 @@ use crate::{
     legacy, look_alikes,
     registry::registration::{Registration, Write},
     undelegated::{self, Entry},
-    update::{glue_leaves, held_bytes, records_bytes},
+    update::{Growth, glue_leaves, held_bytes, records_bytes},
 };
 use domain::base::iana::Rtype;
 use septet_zone::{
@@ -199,8 +199,9 @@ impl Office<'_> {
     }
 
     fn charge(&mut self, name: &Name, old: &Registration, new: &Registration) {
-        self.count(name, old.owner, &old.records, -1);
+        // In this order old glue that stays takes nothing.
         self.count(name, new.owner, &new.records, 1);
+        self.count(name, old.owner, &old.records, -1);
     }
 
     /// Adds a name to the usage of `owner`, or takes it off. It counts even without records.
@@ -209,7 +210,9 @@ impl Office<'_> {
         let (cut, origin) = (name.as_slice(), self.zone.origin().as_slice());
         let (hosts, bytes) = (records.iter().map(|it| it.name.as_slice()), records_bytes(records));
         let bytes = held_bytes(self.progress.level, [cut, origin], hosts, bytes.max(least));
-        Usage::change(self.books, owner, |usage| usage.growth_bytes += sign * bytes);
+        let mut growth = Growth::default();
+        growth.add(bytes, sign);
+        Usage::change(self.books, owner, |usage| usage.grow(growth));
     }
 
     /// Whose the name in an order is, or the delegation that it lies in.

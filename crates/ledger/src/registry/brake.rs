@@ -139,31 +139,42 @@ impl Tally {
 }
 
 /// The end of a [`Usage`](crate::Usage). Level 6 has neither tally, and levels 7 and 8 only the first,
-/// so those that are still unused are left off the end.
+/// so whatever is still unused is left off the end.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Tallies {
     pub deletions: Tally,
     pub redirections: Tally,
+    /// The part of its growth that is for the leaves of glue.
+    pub glue_bytes: i64,
 }
 
 impl BorshSerialize for Tallies {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let all = [self.deletions, self.redirections];
         let used = all.iter().rposition(|it| *it != Tally::default()).map_or(0, |at| at + 1);
-        all[..used].iter().try_for_each(|it| BorshSerialize::serialize(it, writer))
+        match self.glue_bytes {
+            0 => all[..used].iter().try_for_each(|it| BorshSerialize::serialize(it, writer)),
+            glue_bytes => BorshSerialize::serialize(&(all, glue_bytes), writer),
+        }
     }
 }
 
 impl BorshDeserialize for Tallies {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut next = || {
-            let mut first = [0];
-            match reader.read(&mut first)? {
-                0 => Ok(Tally::default()),
-                _ => Tally::deserialize_reader(&mut first.chain(&mut *reader)),
-            }
-        };
-        Ok(Self { deletions: next()?, redirections: next()? })
+        Ok(Self {
+            deletions: next(reader)?,
+            redirections: next(reader)?,
+            glue_bytes: next(reader)?,
+        })
+    }
+}
+
+/// The default, if the input is at its end.
+fn next<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+    let mut first = [0];
+    match reader.read(&mut first)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(reader)),
     }
 }
 

@@ -22,6 +22,22 @@ pub(super) fn excess_bytes(records_bytes: usize) -> i64 {
     records_bytes.saturating_sub(ORDINARY_DELEGATION_BYTES) as i64
 }
 
+/// An amount of a quota.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Growth {
+    /// For the leaves of glue, which an import or a level below 10 has not counted.
+    pub glue_bytes: i64,
+    pub other_bytes: i64,
+}
+
+impl Growth {
+    /// Adds `other`, or with a `sign` of -1 takes it off.
+    pub fn add(&mut self, other: Self, sign: i64) {
+        self.glue_bytes += sign * other.glue_bytes;
+        self.other_bytes += sign * other.other_bytes;
+    }
+}
+
 /// What a delegation counts towards its owner's quota, whose records have the names `hosts`.
 ///
 /// Rule: it counts every leaf that it can come to need. So deleting it gives back exactly what creating
@@ -32,14 +48,16 @@ pub(crate) fn held_bytes<'a>(
     [cut, origin]: [&[u8]; 2],
     hosts: impl Iterator<Item = &'a [u8]>,
     records_bytes: usize,
-) -> i64 {
+) -> Growth {
     if records_bytes == 0 {
-        return 0;
+        return Growth::default();
     }
     let leaf_bytes = |name: &[u8]| LEAF_BYTES + name.len();
     let glue = glue_names(cut, hosts.take_while(|_| !legacy::work::has_free_glue_leaves(level)));
-    let leaves = below(cut, origin).map(leaf_bytes).chain(glue.into_iter().map(leaf_bytes));
-    (leaves.sum::<usize>() + records_bytes) as i64
+    Growth {
+        glue_bytes: glue.into_iter().map(leaf_bytes).sum::<usize>() as i64,
+        other_bytes: (below(cut, origin).map(leaf_bytes).sum::<usize>() + records_bytes) as i64,
+    }
 }
 
 /// How many leaves the zone needs below `cut` to serve glue at these `hosts`, while it is on hold.

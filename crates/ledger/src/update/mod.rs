@@ -23,7 +23,7 @@ mod sig0;
 mod view;
 mod wire;
 
-pub(crate) use allowance::{glue_leaves, held_bytes, held_host_bytes, records_bytes};
+pub(crate) use allowance::{Growth, glue_leaves, held_bytes, held_host_bytes, records_bytes};
 pub(crate) use directive::{Authority, Directory};
 pub use directive::{Directive, REGISTRY_AS_OWNER};
 pub(crate) use plan::Plan;

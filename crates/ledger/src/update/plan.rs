@@ -2,7 +2,7 @@
 //! judge this, so they see only the update's result.
 
 use super::{
-    Refusal,
+    Growth, Refusal,
     changes::{self, Mentions},
     directive::Authority,
     edit::Edit,
@@ -34,7 +34,7 @@ pub(crate) struct Plan {
     /// The same for free names, if the sender is no back end.
     pub idle_deletions: Vec<Name>,
     /// By how much each owner's delegations grow. No owner is there twice.
-    pub growth_bytes: Vec<(Owner, i64)>,
+    pub growth: Vec<(Owner, Growth)>,
     /// How many more delegations leave the DNS than enter it.
     pub net_deletions: i64,
     /// How many names that had records get a further name server or address, or lose their NS set or all
@@ -92,8 +92,8 @@ impl Plan {
             let hosts = records.iter().map(|it| it.name);
             held_bytes(level, [cut, origin], hosts, records.bytes().max(is_owned.into()))
         };
-        self.grow(owner_before, -bytes(&edit.before, was_owned));
-        self.grow(owner, bytes(&edit.after, is_owned));
+        self.grow(owner_before, bytes(&edit.before, was_owned), -1);
+        self.grow(owner, bytes(&edit.after, is_owned), 1);
         self.net_deletions += edit.net_deletions();
         self.redirections +=
             i64::from(!legacy::updates::overlooks_redirections(level) && edit.redirects());
@@ -113,11 +113,12 @@ impl Plan {
         self.writes.push((prepared, note));
     }
 
-    fn grow(&mut self, owner: Owner, bytes: i64) {
-        match self.growth_bytes.iter_mut().find(|(known, _)| *known == owner) {
-            Some((_, sum)) => *sum += bytes,
-            None => self.growth_bytes.push((owner, bytes)),
-        }
+    fn grow(&mut self, owner: Owner, bytes: Growth, sign: i64) {
+        let at = self.growth.iter().position(|(known, _)| *known == owner).unwrap_or_else(|| {
+            self.growth.push((owner, Growth::default()));
+            self.growth.len() - 1
+        });
+        self.growth[at].1.add(bytes, sign);
     }
 }
 

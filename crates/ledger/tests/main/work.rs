@@ -214,8 +214,7 @@ fn a_quota_counts_what_the_state_gains_and_gives_it_back() {
 }
 
 #[test]
-#[should_panic(expected = "it has gained")]
-fn known_bug_deleting_glue_from_before_level_10_gives_back_what_it_took() {
+fn deleting_glue_from_before_level_10_gives_back_what_it_took() {
     let mut it = Registry::of(Level::V9, "");
     it.send(1, "add p~ 60 NS a.\nadd a.a.a.p~ 60 A 192.0.2.1").unwrap();
     crate::raise::raise(&mut it.log);
