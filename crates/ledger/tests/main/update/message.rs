@@ -182,7 +182,7 @@ fn refusals_keep_their_numbers_and_codes() {
          43=TooManyNs:REFUSED 44=TooManyDs:REFUSED 45=TooMuchGlue:REFUSED \
          46=TooManyNames:REFUSED 47=NameLikeHash:REFUSED 48=NameTooLong:REFUSED \
          49=Unprovable:REFUSED 51=Frozen:REFUSED 52=OverQuota:REFUSED 53=TooMuchRewriting:REFUSED \
-        54=Braked:REFUSED 55=TooManyRedirections:REFUSED \
+        54=Braked:REFUSED 55=TooManyRedirections:REFUSED 56=OutOfTurn:REFUSED \
         60=Locked:REFUSED 61=Reserved:REFUSED 62=HeldByOthers:REFUSED \
         63=DsOnly:REFUSED 64=NotBackend:REFUSED 65=NoSuchRegistrar:REFUSED 66=NoSuchDelegation:REFUSED"
     );
