@@ -879,6 +879,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H43](bug-h43-slow-or-throttled-timekeeper.md): a slow or throttled timekeeper escaped its alert.
 - [Bugs H48 and H26](bug-h48-ordinary-arguments.md): ordinary arguments were refused, or read as something else.
 - [Bug H49](bug-h49-waits-add-up.md): the waits of one name's updates add up.
+- [Bug K4](bug-k4-overtaken-outcome.md): `nsupdate` was told an outcome that another program had overtaken.
+- [Bugs 31 and 102, continued](bug-31-precedence.md): an update can say what it follows and reserves.
+- [Bug 773](bug-773-loans.md): one registrar took all memory that a site lends.
 - [Bug K13](bug-k13-mirror-never-learns-of-a-pause.md): a mirror never learnt of a pause that it had missed.
 - [Bug K89](bug-k89-vote-not-on-disk.md): an engine sent votes that its journal no longer had.
 - [Bug K90](bug-k90-starved-registrar.md): a hostile chair starved a registrar.

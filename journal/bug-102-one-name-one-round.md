@@ -1,6 +1,6 @@
 # Bug 102: one sender's updates of one name take a round each
 
-**This is open. It is the price of [bug 31](bug-31-own-order.md)'s fix, and no cure was tried.**
+**It is the price of [bug 31](bug-31-own-order.md)'s fix. It has since been [cured for a sender that signs its updates itself](bug-31-precedence.md), and is open for the others.**
 
 **How it shows.** A registrar sends twenty attempts on one name at once, through one `Client`, or on one connection to a guard or a site. At 25 ms between sites the last has its verdict after 3 s, and 2 s are promised for every attempt in a race.
 The rest of that connection [no longer waits](bug-396-behind-an-expired-update.md). No other sender does, and no verdict is wrong.

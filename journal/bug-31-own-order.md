@@ -83,4 +83,4 @@ Counting deletions as bytes would have needed no new entry, but a braked key wou
 A digest of the previous update under each SIG(0) would end all these cases for our own clients, and nothing less can.
 The proof under *The quota* uses only that B's signed bytes are those of a B that was sent alone. So any cure must either hold B back, at one update a round, or add to what B signs.
 The second is a new kind of prerequisite. Every site would look up one more outcome for each update, and would have to keep B undecided until A is executed or has expired, so that one lost update stalls all behind it.
-It would not help a stock client, whose SIG(0) no guard can extend. That is a new feature, and was not built.
+It would not help a stock client, whose SIG(0) no guard can extend. That is a new feature, and was not built then. [A form that stalls nothing](bug-31-precedence.md) was built later.

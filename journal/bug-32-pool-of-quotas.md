@@ -14,7 +14,7 @@ Each failed without its fix. There was no reproducer on real processes.
 
 **What is left.** Such a registrar still cannot grow until the operators give it a quota by name. That cannot be helped while the default quotas add up to more than a site's memory:
 400 of them are 200 GB. Without the pool, the same registrars could end all sites at once.
-`known_bug_32_a_registrar_within_its_quota_cannot_grow_once_others_have_used_up_the_pool` shows it.
+See [below](#equal-shares).
 
 **The cost.** Execution gives another result for such an update, so this release cannot share a cluster with the last. Each time that the update is sent again, it is ordered
 and tried again, within its registrar's share.
@@ -24,3 +24,18 @@ registrar is charged for that. The debt in the fair queue is at most 100 ms, and
 
 **A review of the limit.** The argument shows only that 400 quotas of 512 MiB cannot all be honoured. But the pool is four quotas whatever the memory and however few the registrars, and the test has five.
 A default quota that is a share of a pool which the operators set could always be honoured. That was not built, so the bug is a known issue again.
+
+## Equal shares
+
+From level 10 the books count the registrars that have the default quota, and each keeps an equal share of the pool whatever the others use. That is 205 MiB among ten, and the old 4 MiB from 512 on. Each quota that is set by name raises the others' shares.
+`a_registrar_within_its_share_can_grow_although_others_have_used_up_the_pool` has the scene of the old expected failure.
+
+| Option | Result |
+|---|---|
+| The default quota is only the share | It can always be honoured. But a large registrar among 400 would be refused at 5 MiB, where it can now grow by 512 MiB, and each admission would lower all quotas. Not built |
+| No pool | Some more registrars fill the sites' memory, and then all updates but deletions stop. Not built |
+| **The share is certain, and the rest is first come, first served** | Kept |
+
+**The cost.** Registrars with the default can store up to eight quotas together. That was four, and 4 MiB for each further registrar.
+
+**What is left.** Beyond its share a registrar still depends on the others: `known_bug_32_so_can_one_that_is_beyond_its_share_and_within_its_quota`.

@@ -17,6 +17,6 @@ Trimming the versions by pinned bytes was the suggested fix. A secondary would t
 
 **Cost.** Each IXFR rebuilds its starting version. A reader that is slower than the rewriting of the whole zone can be cut off by a second one.
 
-**Left.** The other half of bug 773: one registrar can take all loans of memory for verdicts. That stays within its budget of 256 MiB.
+**Left.** The other half of bug 773: one registrar can take all loans of memory for verdicts. That was [fixed later](bug-773-loans.md).
 
 **Tests.** `the_versions_that_secondaries_were_given_keep_no_replaced_segment`, `of_two_readers_that_each_keep_a_whole_replaced_zone_the_older_must_give_up` and `a_peer_keeps_only_a_few_versions_in_memory_however_many_connections_it_has`.

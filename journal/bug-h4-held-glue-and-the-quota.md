@@ -15,7 +15,9 @@ An update may now overdraw its allowance by 16,384 labels, for the glue of provi
 
 **Cost.** Each host inside a delegation takes about 220 bytes more of the quota. One update can cost about a second of signing, once in eight seconds for each registrar.
 
-**What remains.** Usage is a running sum, and the raise does not count the zone again. So glue from an import or from before level 10 is free, and deleting it gives back the new amount: `known_bug_deleting_glue_from_before_level_10_gives_back_what_it_took`.
+**Old glue.** Usage is a running sum, and the raise does not count the zone again. So glue from an import or from before level 10 is free, and at first deleting it gave back the new amount.
+Each registrar now has a second sum, for the leaves of its glue, which never falls below zero. `deleting_glue_from_before_level_10_gives_back_what_it_took` was the expected failure. Counting the zone at the raise would have stopped a large cluster for minutes.
+It costs 8 to 40 bytes for each registrar. One that deletes imported glue and adds it again now pays for its hosts' names. One that has both kinds gets the new glue's bytes back when it deletes the old, and not again.
 
 **Test.** `work::a_quota_counts_what_the_state_gains_and_gives_it_back`, `a_delegation_can_be_deleted_however_much_held_glue_goes_with_it` and `an_update_can_hold_release_and_delete_a_provider_whose_hosts_are_all_in_use`, which all show level 9 failing,
 and `sites_whose_zone_has_reached_their_memory_take_deletions_that_add_nothing`.

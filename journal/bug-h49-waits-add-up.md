@@ -31,6 +31,8 @@ client: `a_reply_that_waits_holds_up_no_later_update_of_its_connection`.
 
 ## K4 stays open
 
+The last option below [was built later](bug-k4-overtaken-outcome.md), with an answer to its objections.
+
 Another key or program can undo a change between two identical runs of `nsupdate` in one second, and the second run then gets the first one's NOERROR. Neither cure was built:
 
 | Option | Why not |
