@@ -322,7 +322,7 @@ impl<'a> Replay<'a> {
             // The image of the imported zone lacks the books that follow from genesis.
             self.tries[1] = State::books_at_genesis(cluster, &self.tries[1]);
         }
-        let (claim, leaves) = (&step.seal.claim, step.zone.len());
+        let (claim, leaves) = (&step.seal.claim, Serials::leaves_in(&step.zone));
         let is_new_zone =
             self.seal.as_ref().is_none_or(|it| it.claim.revision() != claim.revision());
         let serials =

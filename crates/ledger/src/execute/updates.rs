@@ -11,7 +11,9 @@ use crate::{
     legacy,
     outcomes::{Floors, Outcomes},
     quota::{Budget, Pool},
-    update::{Directory, Plan, Refusal, Request, Reserve, Verified},
+    update::{
+        Directory, Plan, Refusal, Request, Reserve, Verified, limits::NEIGHBOUR_BYTES_PER_BYTE,
+    },
 };
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -19,7 +21,10 @@ use septet_zone::{
     Draft, Name, Owner,
     trie::{Key, Overlay, PREFETCH_KEYS},
 };
-use std::{collections::HashMap, sync::atomic::AtomicU64};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::atomic::AtomicU64,
+};
 
 /// What the books say of one registrar. It is read once for a block, in which only that registrar's
 /// own updates change any of it.
@@ -50,6 +55,8 @@ struct Run<'a> {
     /// Those of the senders, and of the owners whose names a back end has changed.
     budgets: Budgets,
     directory: Directory,
+    /// The large leaves that are paid for as neighbours. A version copies each only once.
+    neighbours: BTreeSet<Key>,
     results: Results,
 }
 
@@ -91,7 +98,7 @@ pub(super) fn run(
     }
     let is_frozen = books.get(&books::FROZEN).is_some();
     let pool = Pool::of(|key| books.get(key));
-    let (directory, results) = Default::default();
+    let (directory, neighbours, results) = Default::default();
     let budgets = Budgets::with_capacity_and_hasher(parsed.len() / 2, RandomState::default());
     let outcomes = Outcomes::after(index, parsed.len());
     let mut run = Run {
@@ -105,6 +112,7 @@ pub(super) fn run(
         pool,
         budgets,
         directory,
+        neighbours,
         results,
     };
     let mut senders = Senders::with_capacity_and_hasher(parsed.len() / 2, RandomState::default());
@@ -288,7 +296,7 @@ impl Run<'_> {
                 return (!budget.is_held_by(&self.pool)).then_some(Err(Refusal::OverQuota));
             }
         }
-        let Self { zone, books, recorder, progress, pool, budgets, .. } = self;
+        let Self { zone, books, recorder, progress, pool, budgets, neighbours, .. } = self;
         if !legacy::updates::has_no_brake(progress.level) {
             let (budget, steady_ms) = (budget(budgets, sender), progress.clock.steady_ms);
             let Plan { net_deletions, redirections, .. } = plan;
@@ -298,6 +306,10 @@ impl Run<'_> {
         }
         for &(owner, growth) in &plan.growth {
             budget(budgets, owner).change(pool, |usage| usage.grow(growth));
+        }
+        let copied = plan.neighbours.iter().filter(|(key, _)| neighbours.insert(**key));
+        if let bytes @ 1.. = copied.map(|(_, bytes)| bytes / NEIGHBOUR_BYTES_PER_BYTE).sum() {
+            budget(budgets, sender).pay_for_rewriting(progress.clock.steady_ms, bytes);
         }
         recorder.note_idle_deletions(books, sender, &plan.idle_deletions);
         let author = (Author::Registrar(sender), account.earlier_keys.len() as u32);

@@ -18,6 +18,11 @@ pub(crate) fn has_no_shares_of_pool(level: Level) -> bool {
     level < Level::V10
 }
 
+/// Below level 10 nobody pays for copying another owner's leaf whose link changes.
+pub(crate) fn has_free_neighbours(level: Level) -> bool {
+    level < Level::V10
+}
+
 /// Below level 10 an update cannot overdraw its allowance for held glue.
 pub(crate) fn glue_overdraft_bytes(level: Level) -> Option<usize> {
     (level < Level::V10).then_some(0)

@@ -49,5 +49,13 @@ pub const ORDINARY_PROVIDER_BYTES: usize = 120_000;
 /// each of the most hosts. So a provider can be held and released, and any one delegation deleted.
 pub const GLUE_OVERDRAFT_BYTES: usize = 2 * septet_zone::undelegated::MAX_HOSTS * HELD_GLUE_BYTES;
 
+/// A name that comes or goes has the leaf before it in the NSEC3 chain copied. If that is another owner's,
+/// the bucket pays for one byte in so many. It is only copied, and the sender may not have chosen it.
+pub const NEIGHBOUR_BYTES_PER_BYTE: u64 = 8;
+
+/// The most for one update. That is more than [`MAX_NAMES`] of the largest delegations that are no providers,
+/// so no registrar can get another's update refused.
+pub const MAX_NEIGHBOUR_BYTES: u64 = 5 << 20;
+
 /// The rate at which that bucket fills.
 pub const REWRITE_BYTES_PER_MS: u64 = 1024;

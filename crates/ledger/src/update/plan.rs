@@ -6,7 +6,9 @@ use super::{
     changes::{self, Mentions},
     directive::Authority,
     edit::Edit,
-    held_bytes, policy, prerequisites,
+    held_bytes,
+    limits::MAX_NEIGHBOUR_BYTES,
+    policy, prerequisites,
     records::{Records, to_name},
     view::View,
     wire::Sections,
@@ -21,8 +23,9 @@ use domain::base::iana::Rtype;
 use septet_zone::{
     Draft, Name, Owner,
     marks::{Holds, Marks},
-    trie::Overlay,
+    trie::{Key, Overlay},
 };
+use std::collections::BTreeMap;
 
 /// An update that its prerequisites and the zone's rules allow.
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub(crate) struct Plan {
     /// How many names that had records get a further name server or address, or lose their NS set or all
     /// their DS records. A deletion counts, since the next update could create the name with other servers.
     pub redirections: i64,
+    /// See [`View::neighbours`].
+    pub neighbours: BTreeMap<Key, u64>,
 }
 
 impl Plan {
@@ -55,7 +60,10 @@ impl Plan {
         let edits = edits(update, sender, &mut zone, &mut mentions);
         *rewrite_bytes = zone.rewrite_bytes.max(0) - zone.overdraft_bytes;
         Refusal::TooMuchRewriting.unless(zone.rewrite_bytes >= 0)?;
-        let mut plan = Self::default();
+        let neighbours = std::mem::take(&mut zone.neighbours);
+        Refusal::TooMuchRewriting
+            .unless(neighbours.values().sum::<u64>() <= MAX_NEIGHBOUR_BYTES)?;
+        let mut plan = Self { neighbours, ..Self::default() };
         for edit in &mut edits? {
             mentions.for_pages.remove(edit.cut);
             edit.after.iter().for_each(|record| _ = mentions.free.remove(record.name));

@@ -21,7 +21,7 @@ use septet_zone::{
     marks::Marks,
     names::{below, path},
     seal::SEAL_LABEL,
-    trie::Overlay,
+    trie::{Key, Overlay},
 };
 use std::{
     cell::LazyCell,
@@ -78,6 +78,8 @@ pub(super) struct View<'a> {
     pub rewrite_bytes: i64,
     /// What has been added to that for the first [provider](ORDINARY_PROVIDER_BYTES) that needed it, and for glue.
     pub overdraft_bytes: i64,
+    /// Other owners' large leaves whose links may change, each with its bytes beyond the ordinary size.
+    pub neighbours: BTreeMap<Key, u64>,
     may_overdraw: bool,
     /// What is left of [`GLUE_OVERDRAFT_BYTES`].
     glue_overdraft_bytes: usize,
@@ -93,6 +95,7 @@ impl<'a> View<'a> {
             seen: BTreeMap::new(),
             rewrite_bytes,
             overdraft_bytes: 0,
+            neighbours: BTreeMap::new(),
             may_overdraw,
             glue_overdraft_bytes: legacy::work::glue_overdraft_bytes(level)
                 .unwrap_or(GLUE_OVERDRAFT_BYTES),
@@ -138,8 +141,8 @@ impl<'a> View<'a> {
 
     /// Counts what an `edit` rewrites, besides the delegation as it was read.
     ///
-    /// A name that comes or goes also rewrites the leaf before it in the NSEC3 chain. That counts
-    /// only if it has the same owner, or one registrar could use up another's allowance.
+    /// A name that comes or goes also rewrites the leaf before it in the NSEC3 chain. If that has
+    /// another owner it is [counted apart](Self::neighbours), or one registrar could use up another's allowance.
     /// Gives that of the edit's own name, if it has looked for it.
     pub fn count_rewriting(&mut self, edit: &Edit) -> Option<Neighbour> {
         let (Edit { cut, before, after, .. }, mut of_cut) = (edit, None);
@@ -150,6 +153,13 @@ impl<'a> View<'a> {
             for name in below(cut, self.origin()) {
                 let (neighbour, own_bytes) = self.draft.neighbour(name, edit.owner);
                 self.rewrite_bytes -= own_bytes.map_or(0, |it| excess_bytes(it.min(most)));
+                let (key, bytes) = neighbour.size();
+                if own_bytes.is_none()
+                    && excess_bytes(bytes) > 0
+                    && !legacy::work::has_free_neighbours(self.level)
+                {
+                    self.neighbours.insert(key, excess_bytes(bytes) as u64);
+                }
                 of_cut.get_or_insert(neighbour);
             }
         }

@@ -10,7 +10,7 @@ use crate::{
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Rng};
 use septet_alloc::Counting;
-use septet_ledger::{Block, Finalized, Ledger, Level, State, operators::Verb};
+use septet_ledger::{Block, Finalized, Ledger, Level, State, operators::Verb, update::Refusal};
 use septet_zone::{
     Owner, Trie,
     trie::{Overlay, Prefix, Segment},
@@ -124,6 +124,40 @@ fn names_that_come_and_go_behind_a_large_provider() {
         let blocks = ["add #~ 60 NS a.", "delete #~"].map(|lines| block(&it, 2, lines, &new));
         (it, blocks.into())
     });
+}
+
+/// Forty providers of 300 kB, and for each a free name that follows it in the NSEC3 chain.
+fn names_behind_providers() -> (Registry, Vec<String>) {
+    let providers = Vec::from_iter((0..40).map(|k| format!("p{k}")));
+    let pad = ["x".repeat(60).as_str(); 3].join(".");
+    let text = providers.iter().map(|cut| {
+        let hosts = (0..1_500).map(|k| format!("h{k}.{pad}.{cut} A 192.0.2.1\n"));
+        format!("{cut} NS a.\n{}", String::from_iter(hosts))
+    });
+    let it = Registry::of(Level::NEWEST, &String::from_iter(text));
+    let zone = it.log.state().zone.clone();
+    let before = |label: &str| zone.key_before(Some(&hash_of(label))).or(zone.key_before(None));
+    let behind = |cut: &String| {
+        (0..).map(|k| format!("n{k}")).find(|label| before(label) == Some(hash_of(cut))).unwrap()
+    };
+    let names = providers.iter().map(behind).collect();
+    (it, names)
+}
+
+/// Bug 2210.
+#[test]
+fn a_registrar_pays_for_the_providers_that_it_has_copied_and_one_update_copies_few() {
+    let (mut it, names) = names_behind_providers();
+    let adding = |names: &[String]| {
+        String::from_iter(names.iter().map(|label| format!("add {label}~ 60 NS a.\n")))
+    };
+    assert_eq!(it.send(2, &adding(&names)), Err(Refusal::TooMuchRewriting));
+
+    let updates = block(&it, 2, "add #~ 60 NS a.", &names).updates;
+    let executed = it.log.append(|block| block.updates = updates).unwrap();
+    assert_eq!((executed.decided.len(), executed.deferred.len()), (7, 33));
+    it.log.idle(1_000);
+    assert_eq!(it.send(2, &adding(&names[30..])), Ok(()));
 }
 
 /// So many hosts below `cut`, each of 30 to 50 labels.

@@ -465,7 +465,7 @@ impl<E: Runtime> Pipeline<E> {
             && tip.sealed.get().is_none_or(|before| revision(&before) != revision(&version))
             && let Some(first) = served(&node.cluster, &version)
         {
-            serials.push(first, step.zone.len());
+            serials.push(first, Serials::leaves_in(&step.zone));
         }
         let (entries, step) = (step.map_or(usize::MAX, |it| it.zone.len()), step.map(Step::encode));
         self.chores.free(history.push(self.sealed.height(), &version, step.clone()), entries);

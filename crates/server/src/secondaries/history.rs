@@ -15,6 +15,7 @@ use septet_zone::trie::Changes;
 
 use super::Serials;
 use super::journal::Entry;
+use super::serials::weight_of;
 use crate::Served;
 
 const MAX_VERSIONS: usize = 64;
@@ -48,19 +49,26 @@ impl Given {
     /// Makes `new` the head, and forgets the oldest versions until the rest have at most `max_leaves`.
     fn follow(&mut self, new: &Arc<Served>, max_leaves: usize) {
         if let (Some(head), Some((_, undo))) = (self.head.take(), self.versions.back_mut()) {
+            let mut leaves = Serials::leaves_in(undo);
             for (key, [old, now]) in head.snapshot.trie().diff(new.snapshot.trie()) {
-                let kept =
-                    undo.entry(key).or_insert_with(|| old.as_deref().map(Bytes::copy_from_slice));
+                let kept = undo.entry(key).or_insert_with(|| {
+                    leaves += weight_of(old.as_deref());
+                    old.as_deref().map(Bytes::copy_from_slice)
+                });
                 if kept.as_deref() == now.as_deref() {
+                    leaves -= weight_of(now.as_deref());
                     undo.remove(&key);
-                } else if undo.len() > max_leaves {
+                } else if leaves > max_leaves {
                     break;
                 }
             }
         }
-        while self.versions.iter().map(|(_, undo)| undo.len()).sum::<usize>() > max_leaves {
-            self.versions.pop_front();
-        }
+        let mut leaves = 0;
+        let newest = self.versions.iter().rev().take_while(|(_, undo)| {
+            leaves += Serials::leaves_in(undo);
+            leaves <= max_leaves
+        });
+        self.versions.drain(..self.versions.len() - newest.count());
         self.head = (!self.versions.is_empty()).then(|| new.clone());
     }
 }

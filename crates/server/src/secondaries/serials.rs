@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use septet_zone::Snapshot;
+use septet_zone::{Snapshot, trie::Changes};
 
 use super::journal::Journal;
 use crate::Served;
@@ -14,6 +14,14 @@ use crate::settings::Secondaries;
 
 /// How far a secondary that is notified may trail. Knot takes 5 s to change a large zone.
 const KEPT_MS: u64 = 30_000;
+
+/// A leaf counts towards `ixfr_leaves` once more for each so many of its bytes.
+const LEAF_BYTES: usize = 1024;
+
+/// As how many ordinary leaves a changed one counts.
+pub(super) fn weight_of(value: Option<&[u8]>) -> usize {
+    1 + value.map_or(0, <[u8]>::len) / LEAF_BYTES
+}
 
 /// Filled by the replica, from before it serves. The default keeps nothing.
 #[derive(Default)]
@@ -55,7 +63,12 @@ impl Serials {
         self.is_on() && now_ms.saturating_sub(time_ms) <= KEPT_MS
     }
 
-    /// Takes a version whose seal is verified, and which changed so many leaves. Rule: only an exact one
+    /// As how many ordinary leaves these `changes` count.
+    pub fn leaves_in(changes: &Changes) -> usize {
+        changes.values().map(|value| weight_of(value.as_deref())).sum()
+    }
+
+    /// Takes a version whose seal is verified, and which changed [so many leaves](Self::leaves_in). Rule: only an exact one
     /// is kept, since no secondary has the changes of another.
     pub fn push(&self, first: Arc<Served>, leaves: usize) {
         let time_ms = |served: &Served| served.snapshot.seal().claim.time_ms;

@@ -31,11 +31,21 @@ fn version_with(serial: u32, height: u64, pending: Option<Pending>) -> View {
 
 /// Each `history` has other delegations. The key of the pauses stands for it.
 fn version_in(history: u8, serial: u32, height: u64, pending: Option<Pending>) -> View {
+    let first = serial + 100 * u32::from(history);
+    let lines = (first..first + 2000).map(|i| format!("d{i} NS ns.d{i}\nns.d{i} A 192.0.2.1\n"));
+    version_of(&String::from_iter(lines), history, serial, height, pending)
+}
+
+fn version_of(
+    lines: &str,
+    history: u8,
+    serial: u32,
+    height: u64,
+    pending: Option<Pending>,
+) -> View {
     let signer = LocalSigner::new(Validity { inception: 1000, expiration: 2000 });
     let origin: Name = "quill.".parse().unwrap();
-    let mut text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n");
-    let first = serial + 100 * u32::from(history);
-    text.extend((first..first + 2000).map(|i| format!("d{i} NS ns.d{i}\nns.d{i} A 192.0.2.1\n")));
+    let text = format!("$TTL 60\n@ SOA ns.example. x {serial} 1 1 1 1\n@ NS ns.example.\n{lines}");
     let trie = signer.sign_zone(&origin, &text);
     let mut seal = signer.seal(&origin, &trie, height);
     seal.claim.pending = pending;
@@ -173,6 +183,38 @@ fn a_version_that_is_too_far_behind_is_forgotten() {
     fixture.exposed.publish(version(20, 2));
     wait_until("it is freed", || first.strong_count() == 0);
     assert!(whole(&Tcp::to(fixture.address), &ixfr(1)).len() > 4 * 2000);
+}
+
+/// Bug 2210. One leaf changes, and it has 40 kB.
+#[test]
+fn a_large_leaf_counts_as_many_towards_what_is_kept() {
+    let provider = |serial: u32| {
+        let hosts =
+            (0..1500).map(|k| format!("ns{k}.p A 192.0.2.{}\n", if k == 0 { serial } else { 0 }));
+        version_of(
+            &format!("p NS a.\n{}", String::from_iter(hosts)),
+            0,
+            serial,
+            serial.into(),
+            None,
+        )
+    };
+    let notify = vec![Notify { to: ([127, 0, 0, 1], 9).into(), from: None, key: None }];
+    let secondaries = Secondaries { ixfr_leaves: 20, ..Secondaries::default() };
+    let serials = Serials::new(&Secondaries { notify, ..secondaries.clone() });
+    let [old, new] = [2, 3].map(|serial| provider(serial).exposed.unwrap());
+    let changed = old.snapshot.trie().diff(new.snapshot.trie());
+    let changes = changed.map(|(key, [_, new])| (key, new.as_deref().map(Bytes::copy_from_slice)));
+    let (leaves, kept) = (Serials::leaves_in(&changes.collect()), Arc::downgrade(&old));
+    serials.push(old, 0);
+    serials.push(new, leaves);
+    assert_eq!(kept.strong_count(), 0, "it is kept for notified secondaries");
+
+    let fixture = serving(secondaries);
+    fixture.exposed.publish(provider(2));
+    whole(&Tcp::to(fixture.address), &axfr());
+    fixture.exposed.publish(provider(3));
+    assert!(whole(&Tcp::to(fixture.address), &ixfr(2)).len() > 1500, "it is kept for an IXFR");
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub struct Neighbour {
     /// The key of that name.
     pub(super) of: Key,
     key: Key,
+    records_bytes: usize,
     /// Only if it had to be unpacked. Any other costs little to read again, and may be large.
     value: Option<Vec<u8>>,
 }
@@ -40,9 +41,15 @@ impl Neighbour {
     pub(super) fn find<T>(zone: &Overlay, of: Key, read: impl FnOnce(Leaf) -> T) -> (Self, T) {
         let key = predecessor(zone, &of);
         let value = zone.read(&key).expect("it has just been found");
-        let result = read(Leaf::new(&value));
+        let leaf = Leaf::new(&value);
+        let (records_bytes, result) = (leaf.records_bytes(), read(leaf));
         let value = if let Cow::Owned(value) = value { Some(value) } else { None };
-        (Self { of, key, value }, result)
+        (Self { of, key, records_bytes, value }, result)
+    }
+
+    /// Its key, and the size of its records.
+    pub fn size(&self) -> (Key, usize) {
+        (self.key, self.records_bytes)
     }
 }
 

@@ -195,6 +195,12 @@ impl<'a> Leaf<'a> {
         Cursor(self.encoded_glue()).all_glue()
     }
 
+    /// The size of its records. No signature counts, so it is the same before and after signing.
+    pub(crate) fn records_bytes(&self) -> usize {
+        let mut bytes = 0;
+        self.for_each_rrset(|it| bytes += it.encoded_rdatas().len()).len() + bytes
+    }
+
     /// Whether the leaf is there only for the names below it.
     pub fn is_empty_non_terminal(&self) -> bool {
         self.rrset_count == 0 && !self.is_seal()
