@@ -840,6 +840,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2102](bug-2102-history-blames-an-untouched-name.md): `history` listed orders about a name above that is no delegation.
 - [Bug 2103](bug-2103-undo-fails-at-a-name-on-hold.md): `undo` restored nothing of a held name whose host had been deleted.
 - [Bug 2104](bug-2104-damaged-volume.md): a damaged file of the archive was neither fetched again nor reported.
+- [Bug 2210](bug-2210-neighbours-of-providers.md): a registrar that owned nothing aborted all replicas.
+- [Bug 2211](bug-2211-batches-of-large-leaves.md): a batch of large leaves exhausted the memory.
+- [Bug 2212](bug-2212-hosts-below-deep-cuts.md): 7,000 queries a second for one name took a whole thread.
 - [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
 - [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
 - [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.

@@ -358,6 +358,7 @@ impl Ledger {
         let (mut results, mut next_level) = (updates::Results::default(), self.progress.level);
         let mut recorder = Recorder::new(&self.books, &self.index, &self.progress);
         let books_before = self.books.clone();
+        self.zone.weighs_leaves = !legacy::work::renews_by_count_alone(self.progress.level);
         if whole {
             self.zone.has_pending_changes = Ticker::read(&self.books).pending().is_some();
             let mandates = legacy::bar::let_through(self, &block.mandates);

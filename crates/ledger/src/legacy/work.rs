@@ -23,6 +23,11 @@ pub(crate) fn has_free_neighbours(level: Level) -> bool {
     level < Level::V10
 }
 
+/// Below level 10 a batch of the first signing, a renewal or a rollover has its leaves however large they are.
+pub(crate) fn renews_by_count_alone(level: Level) -> bool {
+    level < Level::V10
+}
+
 /// Below level 10 an update cannot overdraw its allowance for held glue.
 pub(crate) fn glue_overdraft_bytes(level: Level) -> Option<usize> {
     (level < Level::V10).then_some(0)

@@ -160,6 +160,17 @@ fn a_registrar_pays_for_the_providers_that_it_has_copied_and_one_update_copies_f
     assert_eq!(it.send(2, &adding(&names[30..])), Ok(()));
 }
 
+/// Bug 2211. The forty providers have 12 MB.
+#[test]
+fn a_batch_of_a_renewal_has_few_large_leaves() {
+    let (mut it, _) = names_behind_providers();
+    it.log.time_ms += u64::from(it.log.cluster.genesis.settings.signature_lifetime_s) * 900;
+    let mut batch =
+        || it.log.append(|block| block.sign_more = true).map_or(0, |it| it.zone.leaf_count());
+    let leaves = Vec::from_iter((0..30).map(|_| batch()));
+    assert!(leaves.iter().sum::<usize>() >= 40 && leaves.iter().all(|it| *it <= 12), "{leaves:?}");
+}
+
 /// So many hosts below `cut`, each of 30 to 50 labels.
 fn deep_hosts(rng: &mut Rng, cut: &str, count: usize) -> Vec<String> {
     let above = "a.".repeat(rng.random_range(30..50));

@@ -99,7 +99,12 @@ pub struct Draft {
     renewed: BTreeSet<FastKey>,
     /// A finished version has changed the zone since the serial rose. Its owner keeps this up to date.
     pub has_pending_changes: bool,
+    /// Whether a large leaf counts as several in a [renewal](Self::renew).
+    pub weighs_leaves: bool,
 }
+
+/// A renewal copies, hashes and stores each leaf whole, so one counts once more for so many bytes of records.
+const RENEWED_BYTES_PER_LEAF: usize = 1024;
 
 impl Draft {
     /// A draft with no edits. `zone` is an import of `origin`, or a later version of it.
@@ -115,6 +120,7 @@ impl Draft {
             edited: Edits::default(),
             renewed: BTreeSet::new(),
             has_pending_changes: false,
+            weighs_leaves: false,
         }
     }
 
@@ -310,7 +316,16 @@ impl Draft {
     pub fn renew(&mut self, from: &Key, until: Option<&Key>, max_leaves: usize) -> Option<Key> {
         let keys = self.finished.keys_from(from);
         let mut keys = keys.take_while(|key| until.is_none_or(|until| key < until));
-        self.renewed.append(&mut keys.by_ref().take(max_leaves).map(FastKey).collect());
+        let (mut taken, mut left) = (Vec::new(), max_leaves);
+        while left > 0
+            && let Some(key) = keys.next()
+        {
+            let value = self.weighs_leaves.then(|| self.finished.read(&key)).flatten();
+            let bytes = value.map_or(0, |it| Leaf::new(&it).records_bytes());
+            left = left.saturating_sub(1 + bytes / RENEWED_BYTES_PER_LEAF);
+            taken.push(FastKey(key));
+        }
+        self.renewed.append(&mut taken.into_iter().collect());
         keys.next()
     }
 

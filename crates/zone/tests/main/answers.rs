@@ -59,6 +59,23 @@ fn each_kind_of_question_gets_its_records() {
     }
 }
 
+/// Bug 2212. Both referrals have thirteen hosts of 60 labels, and only one has its cuts that deep.
+#[test]
+fn a_referral_walks_to_few_hosts_that_lie_below_deep_cuts() {
+    let labels = "a.".repeat(58);
+    let lines = (0..13).map(|k| {
+        let (deep, flat) = (format!("c{k}.{labels}b"), format!("{labels}c{k}"));
+        format!(
+            "{deep} NS x.example.\nh.{deep} A 192.0.2.1\nto-deep NS h.{deep}\n\
+             c{k} NS x.example.\nh.{flat} A 192.0.2.1\nto-flat NS h.{flat}\n"
+        )
+    });
+    let zone = snapshot("quill.", &String::from_iter(lines));
+    let referral = |name| exchange(&zone, Transport::Tcp, &dnssec(name, Rtype::NS)).unwrap();
+    let addresses = |name| referral(name).outline().matches("h/A").count();
+    assert_eq!(["to-deep.quill.", "to-flat.quill."].map(addresses), [2, 13]);
+}
+
 #[test]
 fn signatures_and_proofs_come_only_when_asked_for() {
     let zone = snapshot("quill.", "");
