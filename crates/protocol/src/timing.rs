@@ -284,6 +284,17 @@ impl Timing {
         self.renewal + self.delays.round_trip(me, peer) + self.slack
     }
 
+    /// After so long a silence a spare connection is dialled.
+    pub fn quiet_link(&self) -> Duration {
+        self.renewal + self.slack
+    }
+
+    /// After so long a silence a spare takes over. TCP has made up for a lost packet by then.
+    pub fn stalled_link(&self, me: Site, peer: Site) -> Duration {
+        let round_trip = self.delays.round_trip(me, peer);
+        self.renewal + (2 * round_trip + self.slack).max(Duration::from_millis(200))
+    }
+
     /// How long a link may be silent before it is made anew, which takes three round trips. Waiting
     /// for as long costs at most twice the better choice. Linux may resend a packet only after 200 ms.
     pub fn dead_link(&self, me: Site, peer: Site) -> Duration {

@@ -73,11 +73,15 @@ async fn move_on(world: &World) -> Result<(), Violation> {
 }
 
 /// The network loses all that the four sites in its reach send it, except what concerns leases.
+/// It also loses their reports on whom they hear, so that none of them relays the links that are cut.
 async fn keep_the_victim_behind(world: &World) -> Result<(), Violation> {
     loop {
         for site in TAKEN_FIRST.into_iter().chain(TAKEN_LATER) {
             for process in world.warden(site).processes() {
-                let loses = |lane, to: Peer, _: &[u8]| to.site == VICTIM && lane != Lane::Leases;
+                let loses = |lane, to: Peer, bytes: &[u8]| {
+                    (to.site == VICTIM && lane != Lane::Leases)
+                        || (lane == Lane::Heartbeats && !bytes.is_empty())
+                };
                 process.tap.lose(Some(Arc::new(loses)));
                 process.tap.withholds_versions.store(true, Relaxed);
             }

@@ -256,6 +256,23 @@ async fn tell_handover_after_a_cut(world: &World) -> Result<(), Violation> {
     futures::join!(measure::time_load(world, &trial, &plan), beside).0
 }
 
+/// Sites 1 and 2 are dead, and site 6 is cut off for 3 s and half a second for each seed. The load begins as it returns.
+pub fn as_the_fifth(seed: u64, delays: Delays) -> Outcome {
+    play(seed, delays, |world| Box::pin(tell_the_fifth(world)))
+}
+
+async fn tell_the_fifth(world: &World) -> Result<(), Violation> {
+    measure::prepare(world).await?;
+    let back = world.time.now() + 60 * SECOND;
+    [1, 2].into_iter().for_each(|site| faults::crash(world, site, Crash::Kill, back));
+    world.time.sleep(4 * SECOND).await;
+    let end = world.time.now() + 3 * SECOND + SECOND / 2 * world.seed as u32;
+    super::unfinalized::cut_off(world, 6, end);
+    world.time.until(end).await;
+    let trial = Trial { updates: 20, seconds: 2, ..Trial::default() };
+    measure::time_load(world, &trial, &Plan::default()).await
+}
+
 /// Site 7 hands over. With an odd seed the clocks of five others are 20 hours behind.
 pub fn handover_beside_wrong_clocks(seed: u64, delays: Delays) -> Outcome {
     play(seed, delays, |world| Box::pin(tell_wrong_clocks(world)))

@@ -102,7 +102,7 @@ fn a_link_that_stalls_beside_two_hostile_sites_is_remade_before_an_answer_is_mar
         // Without a period, queries for the SOA wait for every version, and so for the link.
         let play = || measure(map, "4=withhold 5=withhold", trial);
         let figures = sim::ticks::with_period(septet_ledger::SerialPeriod::OFF, play);
-        assert!((600..1_100).contains(&figures.query_max_ms), "{figures:?}");
+        assert!((300..800).contains(&figures.query_max_ms), "{figures:?}");
     }
 }
 
@@ -212,10 +212,9 @@ fn known_bug_22_updates_are_on_time_with_one_percent_loss_beside_two_hostile_cha
     }
 }
 
-/// Between the two farthest sites, a new link takes longer than a query may wait.
+/// Bug 58. Between the two farthest sites, a new link must be begun before the old one is given up.
 #[test]
-#[should_panic(expected = "queries were refused")]
-fn known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_too_late() {
+fn the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_in_time() {
     let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
     let trial = Trial {
         stall: vec!["6-7@2".parse().unwrap()],
@@ -228,15 +227,37 @@ fn known_bug_58_the_longest_link_that_stalls_beside_two_hostile_sites_is_remade_
     assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
 }
 
-/// Each stall doubles the time for which that link may be silent.
+/// Bug 58. Each stall may double the watchdog's patience with that link.
 #[test]
-#[should_panic(expected = "queries were refused")]
-fn known_bug_58_a_link_that_keeps_stalling_beside_two_hostile_sites_is_remade_too_late() {
+fn a_link_that_keeps_stalling_beside_two_hostile_sites_is_remade_in_time() {
     let stall = ["3-1@1", "3-1@2", "3-1@3.5", "3-1@5.5"].map(|it| it.parse().unwrap()).into();
     let trial = Trial { stall, updates: 20, seconds: 8, ..Trial::default() };
     let outcome = sim::measure(1, apart(25), trial, "4=withhold 5=withhold".parse().unwrap());
     assert_eq!((outcome.violation, outcome.figures.unsaved), (None, 0));
     assert!(outcome.figures.marked == 0, "{} queries were refused", outcome.figures.marked);
+}
+
+/// Bug 1100. They keep their links and sign nothing, so a seal needs the one that is cut.
+#[test]
+fn a_link_that_is_cut_beside_two_hostile_sites_is_relayed() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let cut_link = ["3-1@1", "1-3@1"].map(|it| it.parse().unwrap()).into();
+    measure(map, "4=withhold 5=withhold", Trial { cut_link, ..Trial::default() });
+}
+
+/// Bug H29. The cuts end at different points of a call.
+#[test]
+fn updates_are_on_time_as_soon_as_a_cut_beside_two_dead_sites_has_healed() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let slowest_ms = Vec::from_iter((0..5).map(|seed| {
+        let sim::Outcome { violation, figures, .. } = sim::returns::as_the_fifth(seed, map);
+        assert_eq!((violation, figures.unsaved), (None, 0), "seed {seed}");
+        figures.saved_max_ms
+    }));
+    assert!(
+        slowest_ms.iter().all(|ms| (1..=2_000).contains(ms)),
+        "updates are late: {slowest_ms:?}"
+    );
 }
 
 /// Whether a scene has come to `event`. It must keep every promise that the simulator checks.
@@ -263,8 +284,7 @@ fn known_bug_2002_three_emptied_sites_rejoin_beside_two_that_were_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "the relay comes late")]
-fn known_bug_2003_a_link_that_flaps_beside_two_dead_sites_is_relayed_as_soon_as_at_first() {
+fn a_link_that_flaps_beside_two_dead_sites_is_relayed_as_soon_as_at_first() {
     let is_late = |cuts| shows(sim::cut_link::flapping(cuts), "a site waits long for a seal");
     assert!(!is_late(1), "the control");
     assert!(!(6..=7).any(is_late), "the relay comes late");

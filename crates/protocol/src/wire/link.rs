@@ -26,7 +26,7 @@ pub enum Lane {
     Signing,
     /// [`crate::leases::Message`].
     Leases,
-    /// Empty messages, which show that a link's bulk connection is alive.
+    /// Empty messages, which show that a link's bulk connection is alive, and reports on the sender's connections.
     Heartbeats,
 }
 
@@ -46,7 +46,7 @@ impl Lane {
             Self::Blocks => Block::MAX_BYTES + 1024,
             Self::Gossip => Block::MAX_NOTICE_BYTES + 1024,
             Self::Signing => 64 << 10,
-            Self::Heartbeats => 0,
+            Self::Heartbeats => 1 << 10,
         }
     }
 

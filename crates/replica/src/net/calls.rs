@@ -3,15 +3,16 @@
 //! Only the end with the lower identity dials, so two calls never cross. Both connections go to the
 //! same port, and the caller's first byte says which it is, and whether it comes through a [relay]. The handshake covers that byte.
 //!
-//! Each end's first frame says which [protocol](septet_ledger::Protocol) it speaks. Neither waits for the
-//! other's, which would cost a round trip. A link to another release is closed before anything else is
-//! read from it, and nobody is blamed.
+//! Each end's first frame says which [protocol](septet_ledger::Protocol) it speaks. A link to another
+//! release is closed before anything else is read from it, and nobody is blamed. The caller holds that
+//! frame back until its [routes](super::routes) want the connection, which is a spare one until then.
 
 use super::{
-    directory::{Kind, Link, Standing, identity_of},
+    directory::{Link, Standing, identity_of},
     frame,
     reader::Lanes,
-    relay::{self, PIECE_BYTES, Relay, Route, TUNNEL_BYTE},
+    relay::{self, PIECE_BYTES, Relay, TUNNEL_BYTE},
+    routes::{Call, Entry, Kind, Route, Routes},
     same_history,
     watchdog::{Silence, Watchdog},
 };
@@ -27,11 +28,11 @@ use commonware_utils::{NZU32, sync::Mutex};
 use rand::RngExt as _;
 use septet_follower::{
     Head,
-    runtime::{Runtime, within},
+    runtime::{DEAD_CONNECTION, Runtime, within},
 };
 use septet_protocol::{Identity, Peer};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// From one address, which all sites share on one machine.
 pub const HANDSHAKES_PER_S: u32 = 128;
@@ -40,6 +41,10 @@ const CALLS_BETWEEN_SWEEPS: u32 = 1 << 14;
 /// Peers refuse an incarnation until the log has its ticket, which in an outage takes long. Its calls
 /// count against their limits meanwhile, so it waits this long after each.
 const UNNAMED_REDIAL: Duration = Duration::from_secs(1);
+/// A relay calls for the same connection no more often. Its calls count against its own at the called site.
+const RELAY_REST: Duration = Duration::from_millis(250);
+/// The longest pause between two calls through a relay that fail.
+const MAX_RELAY_REST: Duration = Duration::from_secs(2);
 
 type Handshake = cups::Cups<sake::Sake<PrivateKey>, ChaCha20Poly1305>;
 
@@ -48,8 +53,8 @@ pub struct Calls {
     handshake: Handshake,
     watchdog: Watchdog,
     relay: Relay,
-    /// When the last call was taken between two ends with each first byte, on the uptime.
-    taken_at: Mutex<BTreeMap<([Identity; 2], u8), Duration>>,
+    /// Until when no other call is taken between two ends with each first byte, on the uptime.
+    rests: Mutex<BTreeMap<([Identity; 2], u8), Duration>>,
 }
 
 impl Calls {
@@ -61,25 +66,31 @@ impl Calls {
         let watchdog = Watchdog::new(lanes.directory.net.node.clone());
         let handshake = cups::Cups::new(sake, cups::Version::V1);
         let relay = Relay::new(lanes.directory.net.node.clone());
-        Self { lanes, handshake, watchdog, relay, taken_at: Mutex::default() }
+        Self { lanes, handshake, watchdog, relay, rests: Mutex::default() }
     }
 
     fn namespace(&self, first_byte: u8) -> Vec<u8> {
         [&self.lanes.directory.net.node.cluster.id[..], b"link", &[first_byte]].concat()
     }
 
-    /// From the call until the connection carries messages.
+    fn routes(&self) -> &Routes {
+        &self.lanes.directory.routes
+    }
+
+    /// For a TCP connection, and for a handshake.
     fn time_limit(&self) -> Duration {
         Duration::from_secs(2) + self.lanes.directory.net.node.timing.retry
     }
 
     /// Keeps a new `link` connected for as long as it is in the directory, if that falls to this end.
+    ///
+    /// Each connection has a dialer for the direct route, and one for each of f + 1 relays, so that one is honest.
     pub fn begin(self: &Arc<Self>, ctx: &impl Runtime, link: Arc<Link>) {
-        let dials = link.peer.identity > self.lanes.directory.net.node.identity;
-        for kind in Kind::ALL.into_iter().filter(|_| dials) {
-            for route in [Route::Direct, Route::Relayed] {
+        let node = &self.lanes.directory.net.node;
+        for kind in Kind::ALL.into_iter().filter(|_| link.peer.identity > node.identity) {
+            for rank in std::iter::once(None).chain((0..=node.cluster.faults()).map(Some)) {
                 let (calls, link) = (self.clone(), link.clone());
-                ctx.child("dialer").spawn(move |ctx| calls.keep_dialling(ctx, link, kind, route));
+                ctx.child("dialer").spawn(move |ctx| calls.keep_dialling(ctx, link, kind, rank));
             }
         }
     }
@@ -89,10 +100,10 @@ impl Calls {
         mut ctx: impl Runtime,
         link: Arc<Link>,
         kind: Kind,
-        route: Route,
+        rank: Option<usize>,
     ) {
-        let (node, mut next_at) = (&self.lanes.directory.net.node, Duration::ZERO);
-        let mut untried = Vec::new();
+        let node = &self.lanes.directory.net.node;
+        let (mut next_at, mut relay_rest) = (Duration::ZERO, RELAY_REST);
         while let standing @ Standing { address: Some(address), cut_off_until } =
             link.standing.get()
         {
@@ -103,29 +114,28 @@ impl Calls {
                 ctx.sleep(rest).await;
                 continue;
             }
-            let relay = if route == Route::Direct {
-                // A restarted peer may be the fifth vote, so it must be found again at once.
-                next_at =
-                    now + node.timing.redial + ctx.random_range(Duration::ZERO..node.timing.redial);
-                None
-            } else {
-                let relays = select! {
-                    _ = link.standing.until(|it| *it != standing) => continue,
-                    relays = self.relay.until_needed(link.peer, kind) => relays,
-                };
-                untried.retain(|it| relays.contains(it));
-                if untried.is_empty() {
-                    untried = relays;
-                }
-                next_at = node.meter.now() + node.timing.retry;
-                Some(untried.remove(0))
+            let call = select! {
+                _ = link.standing.until(|it| *it != standing) => continue,
+                call = self.routes().next_call(link.peer, kind, rank) => call,
             };
-            let (calls, link) = (self.clone(), link.clone());
-            let call = ctx.child("call").spawn(move |ctx| async move {
+            // A restarted peer may be the fifth vote, so it must be found again at once.
+            let rest = if rank.is_some() { relay_rest } else { node.timing.redial };
+            next_at =
+                node.meter.now() + rest + ctx.random_range(Duration::ZERO..node.timing.redial);
+            // An idle spare times out at its other end. Those of one connection are renewed at different times.
+            let life = ctx.random_range(DEAD_CONNECTION / 2..DEAD_CONNECTION * 3 / 4);
+            let (calls, link, (settled, outcome)) =
+                (self.clone(), link.clone(), oneshot::channel());
+            ctx.child("call").spawn(move |ctx| async move {
                 let dial = async {
-                    match relay {
-                        None => calls.dial(&ctx, &link, kind, address).await,
-                        Some(relay) => calls.dial_through(&ctx, &link, kind, relay).await,
+                    let spare = (call, life, settled);
+                    match call.relay {
+                        None => {
+                            calls.dial(&ctx, &link, spare, calls.connect(&ctx, call, address)).await
+                        }
+                        Some(it) => {
+                            calls.dial(&ctx, &link, spare, calls.tunnel(&ctx, call, it)).await
+                        }
                     }
                 };
                 select! {
@@ -133,48 +143,87 @@ impl Calls {
                     ended = dial => note_end(Some(&link), ended),
                 }
             });
-            let _aborted = call.await;
+            let has_failed = outcome.await.is_err();
+            relay_rest = if has_failed { MAX_RELAY_REST.min(2 * relay_rest) } else { RELAY_REST };
         }
     }
 
+    /// Runs one call to its end. Unless it fails first, `settled` is told once it is in use or needless.
     async fn dial(
         self: &Arc<Self>,
         ctx: &impl Runtime,
         link: &Arc<Link>,
-        kind: Kind,
-        address: SocketAddr,
+        (call, life, settled): (Call, Duration, oneshot::Sender<()>),
+        connect: impl Future<Output = anyhow::Result<(impl Sink, impl Stream)>>,
     ) -> anyhow::Result<()> {
-        let connect = async {
-            let (mut sink, stream) = ctx.dial(address).await?;
-            sink.send(vec![Route::Direct.byte(kind)]).await?;
-            self.greet(ctx, link, (Route::Direct, kind), sink, stream).await
+        let (routes, node) = (self.routes(), &self.lanes.directory.net.node);
+        let prepare = async {
+            let (sink, stream) = connect.await?;
+            let (began, greeting) = (node.meter.now(), self.greet(ctx, link, call, sink, stream));
+            let (halves, silence) = within(ctx, self.time_limit(), greeting).await?;
+            let round_trip = node.meter.now() - began;
+            if routes.route(call.peer, call.kind) == Some(Route::Direct) {
+                // A peer that was only paused may answer here before it speaks on the old connection.
+                ctx.sleep(node.timing.pace).await;
+            }
+            select! {
+                entry = routes.adopt(call, &silence, round_trip) => anyhow::Ok(Some((entry, halves, silence))),
+                _ = ctx.sleep(life) => Ok(None),
+            }
         };
-        let (halves, silence) = within(ctx, self.time_limit(), connect).await?;
-        self.carry(ctx, link, (Route::Direct, kind), halves, silence).await
+        let adopted = select! {
+            adopted = prepare => adopted?,
+            _ = routes.until_needless(&call) => None,
+        };
+        let _gone = settled.send(());
+        let Some((entry, halves, silence)) = adopted else { return Ok(()) };
+        self.carry(ctx, link, entry, halves, silence, End::Caller).await
+    }
+
+    async fn connect<E: Runtime>(
+        &self,
+        ctx: &E,
+        call: Call,
+        address: SocketAddr,
+    ) -> anyhow::Result<(impl Sink + use<E>, impl Stream + use<E>)> {
+        // An attempt goes on for a while beside the next, in case the network has just returned.
+        let dial = || Box::pin(ctx.dial(address));
+        let mut attempt = dial();
+        let (mut sink, stream) = loop {
+            select! {
+                outcome = &mut attempt => break outcome?,
+                _ = ctx.sleep(self.time_limit()) => {},
+            }
+            let mut next = dial();
+            select! {
+                outcome = &mut attempt => break outcome?,
+                outcome = &mut next => break outcome?,
+                _ = ctx.sleep(self.lanes.directory.net.node.timing.retry) => attempt = next,
+            }
+        };
+        sink.send(vec![call.route.byte(call.kind)]).await?;
+        Ok((sink, stream))
     }
 
     /// The first message in a tunnel is the first byte of the call that it asks for, and the peer to call.
-    async fn dial_through(
-        self: &Arc<Self>,
-        ctx: &impl Runtime,
-        link: &Arc<Link>,
-        kind: Kind,
+    async fn tunnel<E: Runtime>(
+        &self,
+        ctx: &E,
+        call: Call,
         relay: Peer,
-    ) -> anyhow::Result<()> {
-        let connect = async {
-            let (relay, address) = self.address_of(&relay.identity)?;
+    ) -> anyhow::Result<(impl Sink + use<E>, impl Stream + use<E>)> {
+        let (relay, address) = self.address_of(&relay.identity)?;
+        let open = async {
             let (mut sink, stream) = ctx.dial(address).await?;
             sink.send(vec![TUNNEL_BYTE]).await?;
             let (keys, namespace) = (ctx.child("keys"), self.namespace(TUNNEL_BYTE));
             let (handshake, key) = (self.handshake.clone(), relay.key.clone());
             let (mut sender, receiver) =
                 handshake.dial(keys, &namespace, PIECE_BYTES as u32, key, stream, sink).await?;
-            sender.send([&[Route::Relayed.byte(kind)][..], &link.peer.identity].concat()).await?;
-            let (sink, stream) = relay::tunnel(sender, receiver);
-            self.greet(ctx, link, (Route::Relayed, kind), sink, stream).await
+            sender.send([&[call.route.byte(call.kind)][..], &call.peer.identity].concat()).await?;
+            Ok(relay::tunnel(sender, receiver))
         };
-        let (halves, silence) = within(ctx, 2 * self.time_limit(), connect).await?;
-        self.carry(ctx, link, (Route::Relayed, kind), halves, silence).await
+        within(ctx, self.time_limit(), open).await
     }
 
     fn address_of(&self, peer: &Identity) -> anyhow::Result<(Arc<Link>, SocketAddr)> {
@@ -188,7 +237,7 @@ impl Calls {
         &self,
         ctx: &E,
         link: &Link,
-        (route, kind): (Route, Kind),
+        Call { route, kind, .. }: Call,
         sink: O,
         stream: I,
     ) -> anyhow::Result<((impl Sender + use<E, O, I>, impl Receiver + use<E, O, I>), Silence)> {
@@ -205,7 +254,7 @@ impl Calls {
         );
         let halves = select! {
             halves = handshake => halves.map_err(anyhow::Error::from),
-            _ = self.watchdog.run_out(ctx, (link.peer, route), &silence) => Err(anyhow::anyhow!("it is silent")),
+            _ = self.watchdog.run_out(ctx, (link.peer, route == Route::Relayed), &silence) => Err(anyhow::anyhow!("it is silent")),
         };
         match halves {
             Ok(_) => same_history::wait_for(&self.lanes.directory.net, &link.peer.identity).await,
@@ -263,16 +312,32 @@ impl Calls {
         sink: impl Sink,
         stream: impl Stream,
     ) -> anyhow::Result<()> {
-        let (link, call, halves, silence) =
+        let after = self.routes().count();
+        let (link, call, (mut sender, mut receiver), silence) =
             within(ctx, self.time_limit(), self.take(ctx, sink, stream)).await?;
-        let Some(call) = call else { return self.be_relay(ctx, place, &link, halves).await };
+        let Some((route, kind)) = call else {
+            return self.be_relay(ctx, place, &link, (sender, receiver)).await;
+        };
+        let spare = link.spares[usize::from(route == Route::Relayed)].try_acquire()?;
         drop(place);
-        let (standing, me) = (link.standing.get(), self.lanes.directory.net.node.identity);
-        if self.is_welcome(&link, call) && self.is_rested([link.peer.identity, me], call) {
-            select! {
-                _ = link.standing.until(|it| *it != standing) => {},
-                ended = self.carry(ctx, &link, call, halves, silence) => note_end(Some(&link), ended),
-            }
+        let (node, standing) = (&self.lanes.directory.net.node, link.standing.get());
+        let call = Call { peer: link.peer, kind, route, relay: None, after };
+        let run = async {
+            self.name_protocol(&mut sender).await?;
+            within(ctx, DEAD_CONNECTION, self.expect_protocol(&mut receiver)).await?;
+            drop(spare);
+            let ends = [link.peer.identity, node.identity];
+            ensure!(
+                self.is_welcome(&link)
+                    && self.is_rested(ends, route.byte(kind), node.timing.redial),
+                "it is not welcome"
+            );
+            let entry = self.routes().accept(call, &silence).context("it was overtaken")?;
+            self.carry(ctx, &link, entry, (sender, receiver), silence, End::Called).await
+        };
+        select! {
+            _ = link.standing.until(|it| *it != standing) => {},
+            ended = run => note_end(Some(&link), ended),
         }
         Ok(())
     }
@@ -296,8 +361,8 @@ impl Calls {
         };
         let link_of = |key: &PublicKey| {
             self.lanes.directory.get(&identity_of(key)).filter(|link| match call {
-                Some(call) => self.is_welcome(link, call),
-                None => self.relay.will_relay(&[link.peer]),
+                Some(_) => self.is_welcome(link),
+                None => self.is_direct(link),
             })
         };
         let bouncer = |key| std::future::ready(link_of(&key).is_some());
@@ -320,43 +385,63 @@ impl Calls {
         caller: &Link,
         (sender, mut receiver): (impl Sender, impl Receiver),
     ) -> anyhow::Result<()> {
+        let _tunnel = caller.tunnels.try_acquire()?;
         let connect = async {
             let request = receiver.recv().await?.coalesce();
             let (&first, called) = request.as_ref().split_first().context("it asks for nothing")?;
-            let call = Route::of(first).filter(|it| it.0 == Route::Relayed);
             let (called, address) = self.address_of(called.try_into()?)?;
-            let ends = [caller.peer, called.peer];
             ensure!(
-                self.relay.will_relay(&ends)
-                    && call.is_some_and(|call| self.is_rested(ends.map(|it| it.identity), call)),
+                Route::of(first).is_some_and(|it| it.0 == Route::Relayed)
+                    && self.is_direct(&called)
+                    && self.is_rested(
+                        [caller.peer.identity, called.peer.identity],
+                        first,
+                        RELAY_REST
+                    ),
                 "it gets no relay"
             );
             let (mut sink, stream) = ctx.dial(address).await?;
             sink.send(vec![first]).await?;
-            Ok((sink, stream))
+            Ok((called.peer.site, sink, stream))
         };
         let onward = within(ctx, self.time_limit(), connect).await?;
         drop(place);
-        self.relay.splice(ctx, (sender, receiver), onward).await
+        let standing = caller.standing.get();
+        select! {
+            _ = caller.standing.until(|it| *it != standing) => Ok(()),
+            ended = self.relay.splice(ctx, (caller.peer.site, sender, receiver), onward) => ended,
+        }
     }
 
-    fn is_welcome(&self, link: &Link, (route, kind): (Route, Kind)) -> bool {
+    fn is_direct(&self, link: &Link) -> bool {
+        self.routes().route(link.peer, Kind::Control) == Some(Route::Direct)
+    }
+
+    fn is_welcome(&self, link: &Link) -> bool {
         let (node, standing) = (&self.lanes.directory.net.node, link.standing.get());
-        let present = self.relay.route(link.peer, kind);
         link.peer.identity < node.identity
             && standing.address.is_some()
             && standing.cut_off_until <= node.meter.now()
-            && present.is_none_or(|it| (it, route) == (Route::Relayed, Route::Direct))
     }
 
     /// Each new connection makes the stages repeat their messages. So no peer gets one more often
     /// than an honest one dials.
-    fn is_rested(&self, ends: [Identity; 2], (route, kind): (Route, Kind)) -> bool {
-        let (node, mut taken_at) = (&self.lanes.directory.net.node, self.taken_at.lock());
-        let now = node.meter.now();
-        taken_at.retain(|_, at| now < *at + node.timing.redial);
-        let key = (ends, route.byte(kind));
-        !taken_at.contains_key(&key) && taken_at.insert(key, now).is_none()
+    fn is_rested(&self, ends: [Identity; 2], first_byte: u8, rest: Duration) -> bool {
+        let (now, mut rests) = (self.lanes.directory.net.node.meter.now(), self.rests.lock());
+        rests.retain(|_, until| now < *until);
+        let key = (ends, first_byte);
+        !rests.contains_key(&key) && rests.insert(key, now + rest).is_none()
+    }
+
+    async fn name_protocol(&self, sender: &mut impl Sender) -> anyhow::Result<()> {
+        let protocol = self.lanes.directory.net.node.cluster.protocol;
+        Ok(sender.send(protocol.to_bytes().to_vec()).await?)
+    }
+
+    async fn expect_protocol(&self, receiver: &mut impl Receiver) -> anyhow::Result<()> {
+        let first = receiver.recv().await?.coalesce();
+        let theirs = first.as_ref().try_into().context("it names no protocol")?;
+        Ok(self.lanes.directory.net.node.cluster.protocol.expect_of(theirs)?)
     }
 
     /// Reads and writes, each in a task that ends with the caller's.
@@ -364,42 +449,59 @@ impl Calls {
         self: &Arc<Self>,
         ctx: &impl Runtime,
         link: &Arc<Link>,
-        (route, kind): (Route, Kind),
+        entry: Entry<'_>,
         (mut sender, mut receiver): (impl Sender, impl Receiver),
         silence: Silence,
+        end: End,
     ) -> anyhow::Result<()> {
-        let (protocol, peer) = (self.lanes.directory.net.node.cluster.protocol, link.peer);
-        if route == Route::Direct {
-            self.relay.displace(peer, kind).await;
-        }
-        let open = link.outgoing(kind).open().context("it has another connection")?;
-        // In this order, the queue is free by the time that the entry is gone.
-        let claim = (open, self.relay.enter(peer, kind, route));
-        if (route, kind) == (Route::Relayed, Kind::Control) {
-            tracing::warn!(
-                site = peer.site,
-                "the link to this site is cut, and goes through a third"
-            );
-        }
-        let (calls, written) = (self.clone(), link.clone());
-        let writing = ctx.child("writer").spawn(move |_| async move {
-            sender.send(protocol.to_bytes().to_vec()).await?;
-            loop {
-                sender.send(written.outgoing(kind).frame().await).await?;
+        let Call { peer, kind, route, .. } = entry.call;
+        let run = async {
+            let _open = link.outgoing(kind).open_when_free().await;
+            if (route, kind) == (Route::Relayed, Kind::Control) {
+                tracing::warn!(
+                    site = peer.site,
+                    "the link to this site is cut, and goes through a third"
+                );
             }
-        });
-        let reading = ctx.child("reader").spawn(move |ctx| async move {
-            let first = receiver.recv().await?.coalesce();
-            protocol.expect_of(first.as_ref().try_into().context("it names no protocol")?)?;
-            calls.lanes.read(&ctx, peer, receiver).await
-        });
+            // Otherwise the stages wait for the peer's first message, which costs the caller a round trip.
+            let is_announced = entry.is_successor;
+            if is_announced {
+                self.lanes.announce(peer);
+            }
+            let (calls, written) = (self.clone(), link.clone());
+            let writing = ctx.child("writer").spawn(move |_| async move {
+                if end != End::Called {
+                    calls.name_protocol(&mut sender).await?;
+                }
+                loop {
+                    sender.send(written.outgoing(kind).frame().await).await?;
+                }
+            });
+            let calls = self.clone();
+            let reading = ctx.child("reader").spawn(move |ctx| async move {
+                if end != End::Called {
+                    calls.expect_protocol(&mut receiver).await?;
+                }
+                calls.lanes.read(&ctx, peer, receiver, is_announced).await
+            });
+            select! {
+                ended = writing => ended?,
+                ended = reading => ended?,
+            }
+        };
         select! {
-            ended = writing => ended?,
-            ended = reading => ended?,
-            _ = self.watchdog.run_out(ctx, (peer, route), &silence) => bail!("it is silent"),
-            _ = claim.1.until_displaced() => bail!("a direct one has taken its place"),
+            _ = entry.until_replaced() => bail!("a spare has taken its place"),
+            ended = run => ended,
+            _ = self.watchdog.run_out(ctx, (peer, route == Route::Relayed), &silence) => bail!("it is silent"),
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Caller,
+    /// It has exchanged the first frames already.
+    Called,
 }
 
 fn note_end(link: Option<&Link>, ended: anyhow::Result<()>) {

@@ -8,6 +8,7 @@ use super::{
     Net,
     frame::Message,
     outgoing::{Departure, Outgoing},
+    routes::{Kind, Routes},
 };
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -25,6 +26,7 @@ use septet_follower::runtime::Watched;
 use septet_ledger::Site;
 use septet_protocol::{Identity, Peer, timetable::Timetable, wire::Lane};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 
 /// For so long a peer that is cut off has no link.
 const CUT_OFF: Duration = Duration::from_secs(10);
@@ -32,24 +34,19 @@ const CUT_OFF: Duration = Duration::from_secs(10);
 const MAX_SMALL_PACKET_BYTES: usize = Lane::Votes.max_bytes();
 /// Under a timetable, holds that end so soon after another end with it, and need no timer of their own.
 const TIMER_SLACK: Duration = Duration::from_millis(3);
+/// What one peer may keep open beside its two connections, of each sort.
+const MAX_SIDE_CALLS: usize = 24;
 
 pub type Addresses = BTreeMap<Identity, (Site, SocketAddr)>;
 
-/// One of a link's two connections. The number is its caller's first byte. That is never 0 or 1: a
-/// program that names no protocol takes those, and would count a newer message as a lie.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Kind {
-    Control = 2,
-    Bulk = 3,
-}
-
-impl Kind {
-    pub const ALL: [Self; 2] = [Self::Control, Self::Bulk];
-
-    fn of((lane, bytes): &Message) -> Self {
-        let is_small = *lane == Lane::Signing && bytes.len() <= MAX_SMALL_PACKET_BYTES;
-        if lane.is_bulk() && !is_small { Self::Bulk } else { Self::Control }
-    }
+fn kind_of((lane, bytes): &Message) -> Kind {
+    let is_small = match lane {
+        Lane::Signing => bytes.len() <= MAX_SMALL_PACKET_BYTES,
+        // One with a report must not wait behind blocks.
+        Lane::Heartbeats => !bytes.is_empty(),
+        _ => false,
+    };
+    if lane.is_bulk() && !is_small { Kind::Bulk } else { Kind::Control }
 }
 
 pub struct Link {
@@ -58,6 +55,10 @@ pub struct Link {
     /// A connection lasts only while this stays the same.
     pub standing: Watched<Standing>,
     outgoing: [Outgoing; 2],
+    /// Places for its spare connections, direct and relayed.
+    pub spares: [Semaphore; 2],
+    /// Places for the connections that this replica relays for it.
+    pub tunnels: Semaphore,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,12 +71,13 @@ pub struct Standing {
 
 impl Link {
     pub fn outgoing(&self, kind: Kind) -> &Outgoing {
-        &self.outgoing[usize::from(kind == Kind::Bulk)]
+        &self.outgoing[kind.index()]
     }
 }
 
 pub struct Directory {
     pub net: Arc<Net>,
+    pub routes: Routes,
     /// With this replica's own, which never has a connection.
     links: RwLock<BTreeMap<Identity, Arc<Link>>>,
     /// Changes with the time until which some messages are held.
@@ -95,7 +97,7 @@ struct CutOff {
 impl Directory {
     pub fn new(net: Arc<Net>) -> Self {
         let (links, holds, timetable, cut_off) = Default::default();
-        Self { net, links, holds, timetable, cut_off }
+        Self { routes: Routes::new(net.node.clone()), net, links, holds, timetable, cut_off }
     }
 
     /// Has exactly these peers from now on, and gives the links that are new.
@@ -114,6 +116,8 @@ impl Directory {
                     key: public_key(&identity),
                     standing: Watched::new(standing),
                     outgoing: Default::default(),
+                    spares: [MAX_SIDE_CALLS; 2].map(Semaphore::new),
+                    tunnels: Semaphore::new(MAX_SIDE_CALLS),
                 });
                 new.push(link.clone());
                 link
@@ -130,6 +134,10 @@ impl Directory {
         self.links.read().keys().copied().collect()
     }
 
+    pub fn peers(&self) -> Vec<Peer> {
+        self.links.read().values().map(|link| link.peer).collect()
+    }
+
     /// Sends each message to its peer, or to all.
     pub fn send(
         &self,
@@ -141,7 +149,7 @@ impl Directory {
             return self.send_undiverted(departure, messages);
         }
         for (to, (lane, bytes)) in messages {
-            let all = Vec::from_iter(self.links.read().values().map(|link| link.peer));
+            let all = self.peers();
             let is_meant = |peer: &Peer| {
                 to.map_or(peer.identity != node.identity, |to| to == peer.identity)
                     && !peers.is_forked_peer(peer.site, &peer.identity)
@@ -159,7 +167,7 @@ impl Directory {
         let (now, mut has_hold_changed) = (self.net.node.meter.now(), false);
         let (departure, timetable) = (departure.into(), self.timetable.get());
         for (to, message) in messages {
-            let (links, kind) = (self.links.read(), Kind::of(&message));
+            let (links, kind) = (self.links.read(), kind_of(&message));
             let meant = match to {
                 Some(to) => links.range(to..=to),
                 None => links.range::<Identity, _>(..),

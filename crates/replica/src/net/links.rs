@@ -131,12 +131,15 @@ impl<M: BorshSerialize> Outbox<M> {
         self.directory.send(departure, addressed.into_iter());
     }
 
-    /// Sends each message at once, with a heartbeat beside it. That does for the [watchdog](super::watchdog)
-    /// of a bulk connection what leases do for the other, and the peer wakes once for both.
+    /// Sends each message at once, with two heartbeats, and the peer wakes once for all three. One has this
+    /// replica's report on its [routes](super::routes). The empty one keeps the bulk connection from being silent.
     pub fn post_with_heartbeats(&self, messages: impl Iterator<Item = (Option<Identity>, M)>) {
-        let both =
-            |(to, it)| [(to, (self.lane, encode(&it))), (to, (Lane::Heartbeats, Bytes::new()))];
-        self.directory.send(Urgency::Now, Vec::from_iter(messages.flat_map(both)).into_iter());
+        let report = self.directory.routes.review(&self.directory.peers());
+        let all = |(to, it)| {
+            let heartbeats = [report.clone(), Bytes::new()].map(|it| (Lane::Heartbeats, it));
+            once((self.lane, encode(&it))).chain(heartbeats).map(move |message| (to, message))
+        };
+        self.directory.send(Urgency::Now, Vec::from_iter(messages.flat_map(all)).into_iter());
     }
 }
 

@@ -1,8 +1,8 @@
 //! Carries messages between replicas, over authenticated links.
 //!
 //! [`links`] starts them, and [`admission`] and [`same_history`] say who may have one. Each is in the
-//! [`directory`], and has two connections, which [`calls`] makes and a [`watchdog`] closes when they stall.
-//! If a quorum needs a link that is cut, a third site is its [`relay`].
+//! [`directory`], and has two connections, which [`calls`] makes and a [`watchdog`] closes when they are dead.
+//! [`routes`] has one that stalls replaced, if need be with a third site as its [`relay`].
 //! A message waits in its connection's [`outgoing`] queue, and leaves in a [`frame`] with others.
 //! The task that [reads](reader) it puts it straight into the [`inbox`] of its [`lane`].
 //!
@@ -20,6 +20,7 @@ pub mod outgoing;
 pub mod ration;
 mod reader;
 mod relay;
+mod routes;
 mod same_history;
 mod watchdog;
 

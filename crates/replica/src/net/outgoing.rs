@@ -90,8 +90,18 @@ pub struct Open<'a>(&'a Outgoing);
 
 impl Outgoing {
     /// Gives nothing if another connection has the queue.
-    pub fn open(&self) -> Option<Open<'_>> {
+    fn open(&self) -> Option<Open<'_>> {
         self.0.with(|it| !std::mem::replace(&mut it.is_open, true)).then(|| Open(self))
+    }
+
+    /// Waits until the last connection has let go of it.
+    pub async fn open_when_free(&self) -> Open<'_> {
+        loop {
+            self.0.until(|it| !it.is_open).await;
+            if let Some(open) = self.open() {
+                return open;
+            }
+        }
     }
 
     /// Returns whether that changes [`Self::held_until`].
@@ -153,7 +163,7 @@ impl Outgoing {
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
-        drop(self.0.0.with(std::mem::take));
+        drop(self.0.0.update(std::mem::take));
     }
 }
 

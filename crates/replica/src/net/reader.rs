@@ -56,15 +56,21 @@ impl Lanes {
         Inbox::new(self.directory.net.clone(), self.by_number[lane as usize].0.clone())
     }
 
+    /// Has the stages repeat what `peer` may have missed.
+    pub fn announce(&self, peer: Peer) {
+        self.directory.net.links_made.update(|made| *made.entry(peer.site).or_default() += 1);
+    }
+
     /// Delivers what `peer` sends. It ends only with the reason to close the connection.
     pub async fn read(
         &self,
         clock: &impl Clock,
         peer: Peer,
         mut frames: impl Receiver,
+        mut is_announced: bool,
     ) -> anyhow::Result<()> {
         let (net, meter) = (&self.directory.net, &self.directory.net.node.meter);
-        let (made_at, mut has_spoken) = (meter.now(), false);
+        let made_at = meter.now();
         let mut paid_at = [Duration::ZERO; Lane::ALL.len()];
         loop {
             // Both connections go. What has piled up on the other would pass for a relapse.
@@ -72,8 +78,8 @@ impl Lanes {
             ensure!(!is_closed(), "its other connection was over the budget");
             let mut rest = Bytes::from(frames.recv().await?.coalesce());
             // Only a message shows that the other end is ready for messages too.
-            if !std::mem::replace(&mut has_spoken, true) {
-                net.links_made.update(|made| *made.entry(peer.site).or_default() += 1);
+            if !std::mem::replace(&mut is_announced, true) {
+                self.announce(peer);
             }
             let frame_bytes = rest.len();
             loop {
@@ -125,6 +131,9 @@ impl Lanes {
         if bytes.len() > lane.max_bytes() {
             net.peers.blame(peer.site, "an oversized message");
         } else if lane == Lane::Heartbeats {
+            if !bytes.is_empty() {
+                self.directory.routes.hear(peer, &bytes, now);
+            }
             return Ok(());
         } else if ration.lock().take(peer, bytes.len(), UNIX_EPOCH + now) {
             net.node.meter.peer_bytes.inc_by(bytes.len() as u64);
@@ -164,8 +173,9 @@ mod tests {
                 let net = crate::Replica::for_test_with(|config| config.uptime = uptime).net;
                 let identity = net.node.cluster.genesis.sites[1].member.identity;
                 let lanes = Lanes::new(Arc::new(Directory::new(net.clone())));
-                let read =
-                    || lanes.read(&ctx, Peer { site: 2, identity }, Backlog(frames, messages));
+                let read = || {
+                    lanes.read(&ctx, Peer { site: 2, identity }, Backlog(frames, messages), false)
+                };
                 let _closed = futures::join!(read(), read());
                 assert!(net.peers.suspicions().is_empty(), "an honest site is shunned");
                 let _closed = futures::join!(read(), read());

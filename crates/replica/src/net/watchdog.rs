@@ -1,4 +1,4 @@
-//! Closes a connection that has gone silent, so that it is dialled again.
+//! Measures for how long a connection has been silent, and closes one that no spare has replaced by then.
 //!
 //! At each renewal every peer sends a lease message on one connection and a heartbeat on the
 //! other, so a live one is never silent for long. TCP can stall for seconds, in one direction too,
@@ -8,15 +8,15 @@
 //! A link's patience doubles each time that it has run out, for the peer may be short of processor
 //! time, or farther away than the settings say.
 
-use super::relay::Route;
+use bytes::{BufMut, BytesMut};
 use commonware_runtime::{Clock, Error, IoBufs, Stream};
 use commonware_utils::sync::Mutex;
 use septet_follower::Node;
 use septet_protocol::{Identity, Peer};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// So much must arrive within a link's patience, if that much is expected.
-const PIECE_BYTES: usize = 16 << 10;
+/// So much must arrive to end a silence, if that much is expected. It fits one packet.
+const PIECE_BYTES: usize = 1 << 10;
 /// After a pause of this process, its timers fire before it has looked at its sockets.
 const SECOND_LOOK: Duration = Duration::from_millis(5);
 /// A link's patience is the shortest again when it has not run out for this long.
@@ -31,6 +31,12 @@ pub struct Watchdog {
 /// Since when a connection is waited for, on the uptime. One that is not being read is not silent.
 #[derive(Clone, Default)]
 pub struct Silence(Arc<Mutex<Option<Duration>>>);
+
+impl Silence {
+    pub fn length(&self, now: Duration) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+}
 
 /// The reading half of a connection.
 pub struct TimedStream<I> {
@@ -53,12 +59,12 @@ impl Watchdog {
     pub async fn run_out(
         &self,
         clock: &impl Clock,
-        (peer, route): (Peer, Route),
+        (peer, is_relayed): (Peer, bool),
         Silence(since): &Silence,
     ) {
         let Node { timing, meter, site: me, .. } = &*self.node;
         // The longest round trip through a third site.
-        let further = if route == Route::Relayed { 4 * timing.delay } else { Duration::ZERO };
+        let further = if is_relayed { 4 * timing.delay } else { Duration::ZERO };
         let patience = loop {
             let (now, began) = (meter.now(), *since.lock());
             // A patience that was raised during this silence is for the next connection.
@@ -94,11 +100,15 @@ impl<I: Stream> TimedStream<I> {
 
 impl<I: Stream> Stream for TimedStream<I> {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
-        let mut bytes = self.piece(len.min(PIECE_BYTES)).await?;
-        for done in (PIECE_BYTES..len).step_by(PIECE_BYTES) {
-            bytes.append(self.piece((len - done).min(PIECE_BYTES)).await?.coalesce());
+        let next = |stream: &Self, rest: usize| stream.peek(rest).len().max(rest.min(PIECE_BYTES));
+        if next(self, len) == len {
+            return self.piece(len).await;
         }
-        Ok(bytes)
+        let mut bytes = BytesMut::with_capacity(len);
+        while bytes.len() < len {
+            bytes.put(self.piece(next(self, len - bytes.len())).await?);
+        }
+        Ok(bytes.freeze().into())
     }
 
     fn peek(&self, max_len: usize) -> &[u8] {

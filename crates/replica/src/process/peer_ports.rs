@@ -20,13 +20,13 @@ use commonware_runtime::{
     BlobVersion, Clock, Error, IoBufs, Metrics, Resolver, Spawner, Storage, Supervisor,
 };
 use commonware_utils::{NZU32, sync::Mutex};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, future::select_all};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
 use septet_follower::runtime::DEAD_CONNECTION;
 use socket2::{Domain, Socket, Type};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     io,
     net::{IpAddr, Shutdown, SocketAddr},
     ops::RangeInclusive,
@@ -53,8 +53,10 @@ const MAX_ADMITTED: usize = 16;
 /// After a failure to accept, as for lack of descriptors.
 const ACCEPT_AGAIN: Duration = Duration::from_millis(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The kernel would send a lost SYN again only after a second. This is RFC 8305's delay.
-const CONNECT_AGAIN: Duration = Duration::from_millis(250);
+/// The kernel would send a lost SYN again only after a second. This is the least delay that RFC 8305 recommends.
+const CONNECT_AGAIN: Duration = Duration::from_millis(100);
+/// So many attempts go on at once. The oldest then ends, as no path is that long.
+const MAX_ATTEMPTS: usize = 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// TCP widens its receive window only as it is used. The first large block on a long link would so take
 /// several round trips, and its view would time out. The kernel adds as much again for its bookkeeping.
@@ -231,10 +233,11 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
 /// Begins another `attempt` every [`CONNECT_AGAIN`], until one has ended. The earlier ones go on, as
 /// the path may only be long.
 async fn first_of<F: Future>(attempt: impl Fn() -> F) -> F::Output {
-    let mut attempts = FuturesUnordered::new();
+    let mut attempts = VecDeque::new();
     loop {
-        attempts.push(attempt());
-        if let Ok(Some(outcome)) = timeout(CONNECT_AGAIN, attempts.next()).await {
+        attempts.truncate(MAX_ATTEMPTS - 1);
+        attempts.push_front(Box::pin(attempt()));
+        if let Ok((outcome, ..)) = timeout(CONNECT_AGAIN, select_all(&mut attempts)).await {
             return outcome;
         }
     }

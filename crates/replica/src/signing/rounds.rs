@@ -261,12 +261,17 @@ impl<E: Runtime> Signer<E> {
                 node,
                 peers,
                 hooks,
+                known_links: links_made.get(),
                 links_made,
                 outbox,
                 repeated_at: BTreeMap::new(),
             };
+            let until_retired = async {
+                rounds.run(&ctx, urgencies, &packets, committed).await;
+                while rounds.attend(&ctx, &packets, false).await.is_some() {}
+            };
             select! {
-                _ = rounds.run(&ctx, urgencies, &packets, committed) => {},
+                _ = until_retired => {},
                 _ = chain.sealed.after(id.height - 1) => {},
             }
             while let Some(queued) = packets.next(rounds.batch.lacks()).await {
@@ -333,8 +338,11 @@ struct Rounds {
     peers: Arc<Peers>,
     hooks: Arc<dyn VoterHooks>,
     links_made: Reader<BTreeMap<Site, u64>>,
+    /// What `links_made` said when this batch last looked.
+    known_links: BTreeMap<Site, u64>,
     outbox: Arc<Outbox<Message>>,
-    repeated_at: BTreeMap<Site, SystemTime>,
+    /// With the number of the link that carried it.
+    repeated_at: BTreeMap<Site, (SystemTime, Option<u64>)>,
 }
 
 impl Rounds {
@@ -344,21 +352,14 @@ impl Rounds {
         [first_urgency, urgency]: [Departure; 2],
         packets: &Mailbox,
         mut committed: oneshot::Receiver<Done>,
-    ) {
-        let mut links_made = self.links_made.get();
+    ) -> Option<()> {
         // A round 1 that begins only when its block is final is late already.
         let is_late = !committed.is_empty() && self.id.part != BatchId::SEAL_PART;
         self.tell_all(1, false, if is_late { urgency.0.into() } else { first_urgency });
         let done = loop {
             select! {
-                done = &mut committed => match done {
-                    Ok(done) => break done,
-                    Err(_) => return,
-                },
-                packet = packets.next(self.batch.lacks()) => match packet {
-                    Some(queued) => self.hear(queued, ctx.current()),
-                    None => return,
-                },
+                done = &mut committed => break done.ok()?,
+                open = self.attend(ctx, packets, true) => open?,
             }
         };
         self.hooks.commit(self.id);
@@ -385,31 +386,41 @@ impl Rounds {
                     patience = (patience * 2).min(MAX_RETRY.max(patience));
                     retry_at = ctx.current() + patience;
                 },
-                _ = self.links_made.until(|made| *made != links_made) => {
-                    let before = std::mem::replace(&mut links_made, self.links_made.get());
-                    let is_new = |id| id != self.node.site && before.get(&id) != links_made.get(&id);
-                    for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
-                        self.tell(card.id, &card.member.identity, 1, true);
-                    }
-                },
-                packet = packets.next(self.batch.lacks()) => match packet {
-                    Some(queued) => self.hear(queued, ctx.current()),
-                    None => return,
-                },
+                open = self.attend(ctx, packets, true) => open?,
             }
         };
         let _ = done.send(signatures);
         for liar in self.batch.liars() {
             self.peers.blame(liar, "a wrong nonce point or signature share");
         }
+        Some(())
+    }
+
+    /// Takes one packet, or repeats its own to the sites whose links are new, and then `asks` for theirs.
+    /// Gives nothing once the batch is retired.
+    async fn attend(&mut self, ctx: &impl Runtime, packets: &Mailbox, asks: bool) -> Option<()> {
+        select! {
+            _ = self.links_made.until(|made| *made != self.known_links) => {
+                let before = std::mem::replace(&mut self.known_links, self.links_made.get());
+                let is_new = |id| id != self.node.site && before.get(&id) != self.known_links.get(&id);
+                for card in self.roster.sites.iter().filter(|card| is_new(card.id)) {
+                    self.tell(card.id, &card.member.identity, 1, asks);
+                }
+            },
+            packet = packets.next(self.batch.lacks()) => self.hear(packet?, ctx.current()),
+        }
+        Some(())
     }
 
     fn hear(&mut self, (peer, message): (Peer, Message), now: SystemTime) {
         if self.roster.site_of(&peer.identity) == Some(peer.site) {
-            // An honest site waits twice as long before it asks again.
-            let is_due = |at: &SystemTime| !(*at..*at + self.node.timing.retry).contains(&now);
+            // An honest site waits twice as long before it asks again, unless the answer was lost with a link.
+            let link = || self.links_made.with(|made| made.get(&peer.site).copied());
+            let is_due = |&(at, its_link): &(SystemTime, _)| {
+                !(at..at + self.node.timing.retry).contains(&now) || its_link != link()
+            };
             if message.again && self.repeated_at.get(&peer.site).is_none_or(is_due) {
-                self.repeated_at.insert(peer.site, now);
+                self.repeated_at.insert(peer.site, (now, link()));
                 self.tell(peer.site, &peer.identity, 1, false);
             }
             self.batch.receive(peer.site, message.packet);
