@@ -357,7 +357,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 56](bug-56-race-losers-had-no-verdict.md): the losers of a race for a name had no verdict, and updates were late.
 - [Bug 57, in part](bug-57-costly-blocks.md): a hostile leader, or an urgent renewal, takes updates beyond 2 s.
 - [Bug 57, the guard's part](bug-57-guard-waits-for-the-seal.md): a registrar makes others wait at a guard.
-- [Bug 58](bug-58-refusals-beside-two-hostile-sites.md): honest sites refuse or hold answers beside two hostile ones, or at a handover (open).
+- [Bug 58](bug-58-refusals-beside-two-hostile-sites.md): honest sites refuse or hold answers beside two hostile ones, or at a handover.
 - [Bug 59](bug-59-undiagnosed.md): failures that nobody has diagnosed.
 - [Bug 60](bug-60-expired-signatures-after-a-stop.md): expired signatures are sent after a stop that outlasts them.
 - [Bug 61](bug-61-flooders.md): a flooder that Simplex had cut off went on flooding.
@@ -810,7 +810,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1202](bug-1202-stop-first-takes-a-needed-vote.md): `stop_first` took a replica that the cluster needed. Also bug 1203.
 - [Bug 2001](bug-2001-deadlock-behind-the-horizon.md): five sound sites never saved an update again.
 - [Bug 2002](bug-2002-no-rejoin-beside-two-that-trail.md): three emptied sites never rejoin beside two that were behind.
-- [Bug 2003](bug-2003-flapping-link.md): a link that flaps beside two dead sites is relayed after 5 s.
+- [Bug 2003](bug-2003-flapping-link.md): a link that flapped beside two dead sites was relayed after 5 s.
+- [spare-connections](spare-connections.md): a silent link is replaced by a spare, directly or through a third site.
+- [Bug H29, in part](bug-h29-late-after-a-cut.md): on the map, updates were late after a cut had healed.
 - [Bug 2004](bug-2004-emptied-site-fetches-twice.md): an emptied site fetches the zone twice, and fills its disk.
 - [Bug 2005](bug-2005-scratch-room.md): the import needed more scratch room than the manual said.
 - [Bug 2010](bug-2010-follow-undoes-a-takedown-after-a-stop.md): a zone that `follow` had stopped made it undo another key's deletion.

@@ -1,6 +1,7 @@
 # Bug 1100: beside two faults and a cut link, updates were saved and never sealed
 
 **Fixed beside two sites that are down,** by [relaying the link](#the-fix-a-third-site-relays-the-link). An earlier fix, in commit `afa26d0d`, was undone.
+[Spare connections](spare-connections.md) have since replaced the rules below for when a link is relayed. They also work beside two hostile sites, as `a_link_that_is_cut_beside_two_hostile_sites_is_relayed` shows.
 
 **Found by** a model that checked its record of clients' requests against the promises (D9, B16).
 
@@ -55,7 +56,7 @@ The caller makes an authenticated connection to a site that it hears, and names 
 
 Before, the first scene had 40% of its updates late on real processes, and refused the SOA for as long as the link was cut.
 
-## What remains
+## What remained then
 
 - **The first seconds.** A link counts as dead after three round trips, and a relayed one takes 3.5 round trips to the relay and 2.5 from there to the peer. We drew 24 of the map's 210 choices of two sites and a link.
   In 20 every update kept the 2 s. In the other four the link was the chair's, and the slowest update took 2,258 to 2,942 ms, just as it was cut. In 11, queries were refused or marked. In the one such run that we read, that lasted 1.0 s.
