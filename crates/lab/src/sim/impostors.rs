@@ -80,7 +80,7 @@ async fn keep_the_victim_behind(world: &World) -> Result<(), Violation> {
             for process in world.warden(site).processes() {
                 let loses = |lane, to: Peer, bytes: &[u8]| {
                     (to.site == VICTIM && lane != Lane::Leases)
-                        || (lane == Lane::Heartbeats && !bytes.is_empty())
+                        || super::tap::is_report(lane, bytes)
                 };
                 process.tap.lose(Some(Arc::new(loses)));
                 process.tap.withholds_versions.store(true, Relaxed);

@@ -189,7 +189,8 @@ async fn divide(world: &World, last_cut_off: Site) -> Result<(), Violation> {
             if let (Lane::Signing, Ok(it)) = (lane, borsh::from_slice::<SigningMessage>(bytes)) {
                 newest.fetch_max(it.batch.height, Relaxed);
             }
-            to.site < 4 && newest.load(Relaxed) > last.load(Relaxed)
+            let is_divided = newest.load(Relaxed) > last.load(Relaxed);
+            is_divided && (to.site < 4 || super::tap::is_report(lane, bytes))
         })));
     }
     world.time.sleep(SETTLING / 4).await;
