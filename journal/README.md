@@ -663,7 +663,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 772](bug-772-raise-behind-a-new-operator.md): a raise behind a change of operator aborted a replica that lacked the level.
 - [Bug 779](bug-779-thief-in-a-slow-candidate.md): a thief in a clean candidate can stay for eight periods (open).
 - [Bug 780](bug-780-parent-has-a-lost-key.md): the parent was left with the DS of a key that is gone.
-- [Bug 781](bug-781-restart-of-a-needed-replica.md): three survivors refuse while one is restarted (open).
+- [Bug 781](bug-781-restart-of-a-needed-replica.md): three survivors refused while one was restarted.
 - [Bug 891](bug-891-rollback-loses-a-key.md): a rollback to before a rollover loses the key (no fix).
 - [Bug 1160](bug-1160-referral-passes-as-a-denial.md): `retire-key` took any reply without a DS for the parent's denial.
 - [Bug 1163](bug-1163-glue-goes-back.md): a guard went back behind an address that it had shown as another name's glue.
@@ -731,7 +731,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 1441](bug-1441-history-of-glue.md): `history` denied the changes of a glue address.
 - Bugs [1280](bug-1280-dark-with-clocks-ahead.md) and [1361](bug-1361-dark-zone-reported-as-served.md): what was wrong with a fix of bug 60 that was undone.
 - [Bug 1331](bug-1331-two-restarts-beside-a-dead-site.md): two overdue restarts can meet beside one dead site.
-- [Bug 1402](bug-1402-refusals-without-the-site-key.md): a site whose token fails refuses queries at each overdue restart (open).
+- [Bug 1402](bug-1402-refusals-without-the-site-key.md): a site whose token fails refused queries at each overdue restart (open if it hangs).
 - [Bug 1403](bug-1403-json-line-without-a-level.md): a replica's fatal error had no level in a JSON log.
 - [Bug 1404](bug-1404-mirror-run-by-root.md): root's run of a mirror left files that its service could not open.
 - [Bug 1332](bug-1332-warnings-under-an-old-warden.md): a new replica filled its log under a warden of 0.1.0.
@@ -814,6 +814,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [spare-connections](spare-connections.md): a silent link is replaced by a spare, directly or through a third site.
 - [Bug H29, in part](bug-h29-late-after-a-cut.md): on the map, updates were late after a cut had healed.
 - [Bug 2004](bug-2004-emptied-site-fetches-twice.md): an emptied site fetches the zone twice, and fills its disk.
+- [Bug 2185](bug-2185-fetch-in-the-first-signing-fills-the-disk.md): a site that fetches the zone during the first signing can fill its disk once (open).
 - [Bug 2005](bug-2005-scratch-room.md): the import needed more scratch room than the manual said.
 - [Bug 2010](bug-2010-follow-undoes-a-takedown-after-a-stop.md): a zone that `follow` had stopped made it undo another key's deletion.
 - [Bug 2011](bug-2011-follow-undoes-others-after-a-restore.md): `follow` undid other keys' updates in a cluster that was founded on a backup.

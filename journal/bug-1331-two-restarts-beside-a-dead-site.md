@@ -27,3 +27,5 @@ At 600 s a replica was suspended just as it had restarted, so without notice. It
 **What remains.** The short refusals in the table: a scout still sees room beside a killed site if no site that is down shows that it is away for a recovery.
 And a machine that is off or cut off refuses nothing, and looks like one that a thief hides. To count it would let a thief with one accomplice escape its suspension, which is [bug 69](bug-69-silent-sites.md).
 To count it for a limited time would give that thief a further quarter of a period, within two faults, to avoid refusals that take three. Neither was built. `known_bug_1331_nor_beside_a_silent_one` shows the rest.
+
+[An understudy](bug-781-restart-of-a-needed-replica.md#the-fix-an-understudy) has since made each restart far shorter. Two that meet were not measured again, and two suspensions can meet as before.

@@ -1,4 +1,4 @@
-# Bug 1402: a site whose token fails refuses queries at each overdue restart (open)
+# Bug 1402: a site whose token fails refused queries at each overdue restart (open if it hangs)
 
 **Found by** a model that checked a record of requests against the promises.
 
@@ -7,7 +7,7 @@ The manual said that such a site goes on answering.
 
 **Cause.** The warden restarts an overdue replica, and [suspends it if the token times out](bug-41-thief-holds-on.md). It hands the queries to the candidate meanwhile. But a candidate without a ticket has no key that the other sites know, so they grant it no lease.
 
-**Fix.** None was built. The manual now states the refusals.
+**Fix.** [An understudy](bug-781-restart-of-a-needed-replica.md#the-fix-an-understudy), the last option below, has since closed the gap of the restart. The suspension for a token that hangs remains.
 
 | Option | Against it |
 |---|---|

@@ -14,12 +14,12 @@ septet: `a_replica_whose_vote_is_needed_is_not_suspended_...` fails at `91a8ce8`
 **Cost.** A candidate without room waits up to 3 s longer for its share. With two other sites down, a recovery that needs a suspension waits until it is overdue. A thief that starves the scout, or is at one of the survivors of an outage, is restarted when
 its recovery is overdue, and not 20 s after the ticket. `septet replica --standstill` is now `--watch`, and has five more reports.
 
-**What cannot be fixed.** An overdue recovery ends its replica once a period, whatever a scout sees. `known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed` shows it.
+**What cannot be fixed.** An overdue recovery ends its replica once a period, whatever a scout sees.
 
 Take two sites that do not vote, and a third whose recovery does not end, say on a full disk. Its replica votes, so updates are saved. That replica may be correct, or it may be a thief that has filled the disk and votes as a correct one would.
 The warden, the scout and every other site see exactly the same in both cases, so the warden must do the same in both. If it spares the replica, the thief stays for as long as the two sites stay away, which they choose if they are its accomplices. If it
 ends the replica, four voters are left until a new process has loaded the zone. So either a thief is gone within a bound, or the fifth vote is never taken. [Bug 69](bug-69-silent-sites.md) chose the first. The same holds for an
-outage: a restart that comes once a period may come just as the quorum returns. Only a second process of the same incarnation that had loaded the zone in advance could bring the gap under 2 s, at the price of memory for three zones. That was not tried.
+outage: a restart that comes once a period may come just as the quorum returns. Only a second process of the same incarnation that had loaded the zone in advance could bring the gap under 2 s, at the price of memory for three zones. It was built later, as [the understudy](bug-781-restart-of-a-needed-replica.md#the-fix-an-understudy).
 
 A second site that fails during a suspension also stops updates for up to 5 s and one load, but that is three faults.
 

@@ -12,4 +12,4 @@
 
 **Cost.** With three faults, a thief that hides all sound sites from the scout, while two accomplices show it old seals, is no longer paused.
 
-**Bug 781** named other refusals of three survivors, from a reading of the journal. It is open. With this fix the same scene still had three spells of 0.5 to 0.8 s on a busy machine. An overdue recovery restarts the replica whatever the scout sees, and no other process of the site has a key to pledge with. `known_bug_781_a_survivor_of_an_outage_always_has_a_process_that_can_pledge` shows the restart.
+**Bug 781** named other refusals of three survivors, from a reading of the journal. It is open. With this fix the same scene still had three spells of 0.5 to 0.8 s on a busy machine. An overdue recovery restarts the replica whatever the scout sees, and no other process of the site has a key to pledge with. [It was fixed later](bug-781-restart-of-a-needed-replica.md#the-fix-an-understudy).

@@ -5,7 +5,7 @@ use crate::{
     node::Node,
     peers::Peers,
     runtime::{Reader, Runtime, Writer},
-    store::{DataFolder, Found, Loader, Room, Seals, Segments, Store, StoreLimits},
+    store::{DataFolder, Found, Loader, Preloaded, Room, Seals, Segments, Store, StoreLimits},
     sync::{
         Control, History, Role, Transfers,
         deltas::{Fetched, Poller, has_missed_the_founding},
@@ -13,6 +13,7 @@ use crate::{
         snapshot,
     },
 };
+use commonware_utils::sync::Mutex;
 use futures::future::{FutureExt as _, OptionFuture, join};
 use septet_ledger::{Affairs, Progress, Site, SiteCard, State, Version};
 use septet_protocol::Timing;
@@ -60,6 +61,8 @@ pub struct Folders {
     pub path: OnceLock<PathBuf>,
     /// Where the segments of a large zone are. Without them, every image holds the whole zone.
     pub segments: OnceLock<Arc<Segments>>,
+    /// What an understudy has read of the folder, until it is loaded.
+    pub preloaded: Mutex<Option<Preloaded>>,
     /// See [`Store::closings`].
     pub closings: OnceLock<mpsc::Sender<septet_ledger::chain::Chain>>,
     /// The site's other data folders, which it reads until its own holds a version that names it.
@@ -157,16 +160,19 @@ impl Follower {
             history: Some(&self.history),
             serials,
             segments: folders.segments.get(),
+            preloaded: None,
         };
+        let preloaded = folders.preloaded.lock().take();
         let (mut store, own) = Store::open(
             ctx.child("store"),
             folders.limits,
             folders.room.clone(),
-            loader,
+            Loader { preloaded: preloaded.as_ref(), ..loader },
             stored_before,
             &self.node.problems,
         )
         .await?;
+        drop(preloaded);
         store.seals = folders.path.get().map(|it| Seals::in_folder(it.clone(), &self.node.cluster));
         store.closings = folders.closings.get().cloned();
         // Rule: until it has stored a roster that names it, its predecessor may hold the only copy

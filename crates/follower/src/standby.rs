@@ -16,7 +16,8 @@ use futures::future::{join, join_all, join3, select_all};
 use septet_ledger::{PausesProof, Phase, Site, Status, Version};
 use septet_protocol::{
     outage::{
-        Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Presence, Seals, Withdrawn,
+        Conclusion, Holding, Inquiry, PledgeClient, Policy, Position, Presence, Seals, Tally,
+        Withdrawn,
     },
     served, status_of_view,
     timing::as_ms,
@@ -76,6 +77,32 @@ impl Standby {
         let (follower, state) =
             (Follower::new(node, Arc::default(), Reader::default()), Mutex::new(state));
         Self { follower, exposed, policy, expiry, state, has_listened, has_news }
+    }
+
+    /// One that serves nothing, and only [looks out](Self::look_out).
+    pub fn lookout(node: Node) -> Self {
+        Self::new(node, Policy::default(), Box::new(|version, _| version.seal().claim.time_s()))
+    }
+
+    /// Keeps asking the other sites, to learn which of them are absent. Never ends.
+    pub async fn look_out(&self, ctx: &impl Runtime) {
+        let Follower { node, chain, .. } = &self.follower;
+        let following = async {
+            let mut height = 0;
+            loop {
+                let newest = chain.sealed.after(height).await;
+                height = newest.height();
+                self.inquiry_at(&mut self.state.lock().inquiry, &newest);
+            }
+        };
+        join(following, join_all(node.peers().map(|site| self.ask_for_pledges(ctx, site)))).await;
+    }
+
+    /// What it has heard so far. It must still be asking.
+    pub fn tally(&self) -> Option<Tally> {
+        let mut tally = self.state.lock().inquiry.as_ref()?.1.tally.clone();
+        tally.listen(self.follower.node.meter.now());
+        Some(tally)
     }
 
     /// A site that has withdrawn with the version `testified`. It refuses until it is told what to [hold](Self::hold).
@@ -262,6 +289,21 @@ impl Standby {
         }
     }
 
+    /// Begins a new one in `slot` if the `newest` version is of another epoch.
+    fn inquiry_at<'a>(
+        &self,
+        slot: &'a mut Option<(u64, Inquiry)>,
+        newest: &Version,
+    ) -> &'a mut Inquiry {
+        let (node, state) = (&self.follower.node, newest.state());
+        slot.take_if(|it| it.0 != state.progress.epoch);
+        let begin = || {
+            let (cluster, roster) = (node.cluster.clone(), &state.affairs.roster);
+            Inquiry::new(cluster, node.site, self.policy, roster, node.meter.now())
+        };
+        &mut slot.get_or_insert_with(|| (state.progress.epoch, begin())).1
+    }
+
     async fn keep_publishing(&self, ctx: &impl Runtime) {
         let node = &self.follower.node;
         let began = node.meter.now();
@@ -320,17 +362,7 @@ impl Standby {
         }
         let Some((newest, version)) = chain.sealed.get().zip(self.version(state)) else { return };
         let epoch = newest.state().progress.epoch;
-        state.inquiry.take_if(|it| it.0 != epoch);
-        let begin = || {
-            Inquiry::new(
-                node.cluster.clone(),
-                node.site,
-                self.policy,
-                &newest.state().affairs.roster,
-                now,
-            )
-        };
-        let (_, inquiry) = state.inquiry.get_or_insert_with(|| (epoch, begin()));
+        let inquiry = self.inquiry_at(&mut state.inquiry, &newest);
         let fellows = transfers.fellows();
         inquiry.tally.note_fellows(&fellows);
         let mut fallback = served(&node.cluster, &version);

@@ -96,8 +96,7 @@ fn run(dir: String, names: usize, number: u64) -> Result<()> {
         Node::new(cluster.clone(), 1, Arc::new(Duration::default), Arc::new(SystemTime::now))?;
     (node.incarnation, node.identity) = (1, cluster.genesis.sites[0].member.identity);
     runner(&own.clone()).start(|ctx| async move {
-        let loader =
-            Loader { cluster: &cluster, history: None, serials: None, segments: Some(&segments) };
+        let loader = Loader { segments: Some(&segments), ..Loader::new(&cluster) };
         let (began, limits) = (Instant::now(), Default::default());
         let opened =
             Store::open(ctx.child("store"), limits, Room::unknown(), loader, 0, &node.problems);

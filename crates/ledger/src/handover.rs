@@ -144,6 +144,8 @@ pub const LAST_REPLIES_LIMIT: Duration = Duration::from_millis(1_350);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Order {
+    /// To an understudy: the last process has ended, and these arguments say what has changed since its start.
+    Cue(Vec<String>),
     /// Get this ticket onto the log. It is the encoding of a [`crate::Notice`].
     Ticket(#[serde(with = "hex")] Vec<u8>),
     /// Answer on the site's sockets. Until then they are another's to read.
@@ -199,6 +201,8 @@ pub enum Report {
     QueryWait(Duration),
     /// It has stored a sealed version of the whole zone, or as a scout has seen such a seal.
     Sealed,
+    /// From an understudy: it has verified the version in its folder, and waits for [`Order::Cue`].
+    Preloaded,
     /// It has a version from which it can answer queries.
     Loaded,
     /// It follows its peers closely, and wants a ticket for these keys. It asks again, with a later

@@ -53,6 +53,9 @@ struct WardenOptions {
     /// The faults include backups that come back, and the loss of the disk.
     #[arg(long)]
     backups: bool,
+    /// The next process has loaded the zone before each restart
+    #[arg(long)]
+    understudies: bool,
     /// The warden does not restart a replica that dies.
     #[arg(long)]
     no_restart: bool,
@@ -79,6 +82,7 @@ impl WardenOptions {
             },
             is_lockstep: self.lockstep,
             has_backups: self.backups,
+            has_understudies: self.understudies,
             budget: Budget { requests: self.requests, faults: self.faults, lies: self.lies },
             mutant: self.mutant,
         }

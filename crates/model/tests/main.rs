@@ -14,7 +14,14 @@ mod warden {
 
     fn scenario(requests: u8, faults: u8, lies: u8) -> Scenario {
         let (policy, budget) = (Scenario::POLICY, Budget { requests, faults, lies });
-        Scenario { policy, is_lockstep: false, has_backups: false, budget, mutant: None }
+        Scenario {
+            policy,
+            is_lockstep: false,
+            has_backups: false,
+            has_understudies: false,
+            budget,
+            mutant: None,
+        }
     }
 
     /// Returns the rare situations that the search has reached.
@@ -56,6 +63,15 @@ mod warden {
     fn a_liar_is_ended_in_time_and_the_site_heals() {
         for policy in POLICIES {
             assert_holds(Scenario { policy, ..scenario(1, 0, 2) });
+        }
+    }
+
+    #[test]
+    fn an_understudy_breaks_no_promise_and_keeps_no_liar_in_place() {
+        let together = Scenario { is_lockstep: true, ..scenario(1, 1, 0) };
+        for scenario in [scenario(1, 1, 0), together, scenario(1, 0, 2)] {
+            let reached = assert_holds(Scenario { has_understudies: true, ..scenario });
+            assert!(reached.contains(&"an understudy takes over"));
         }
     }
 

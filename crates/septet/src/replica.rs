@@ -2,13 +2,14 @@
 
 use crate::process;
 use anyhow::{Context, Result};
+use clap::Parser as _;
 use septet_ledger::{ClockWay, Level, Watermark, handover::Report};
 use septet_protocol::outage::Policy;
 use septet_replica::{
     Conduct, Recalled,
-    process::{FeedPort, PeerPorts, Setup},
+    process::{FeedPort, PeerPorts, Setup, understudy},
 };
-use septet_server::Sockets;
+use septet_server::{Sockets, late_binding::LateBinder};
 use septet_warden::{Folder, Handout};
 use std::{io, num::NonZeroU64, path::PathBuf, sync::Arc};
 
@@ -45,36 +46,47 @@ pub struct Options {
     /// The date and the uptime at which the warden was started with `--confirm-date`
     #[arg(long, value_name = "MS@MS")]
     pub confirmed: Option<septet_replica::Confirmation>,
-    /// The uptime since which the warden has run without a pause
-    #[arg(long, value_name = "MS")]
-    pub awake_since: Option<u64>,
-    /// An uptime after which the warden's scout has seen a quorum of other sites seal
-    #[arg(long, value_name = "MS")]
-    pub quorum_seen: Option<u64>,
+    /// Load the zone beside the incarnation's running process, and wait for the warden's cue
+    #[arg(long)]
+    pub understudy: bool,
+    #[command(flatten)]
+    facts: Facts,
     /// A replica of the site has missed a pause, whether or not the site's folder says so yet
     #[arg(long)]
     pub missed_pause: bool,
-    /// What the site's witness remembers of this incarnation
-    #[arg(long, value_name = "HEX")]
-    pub watermark: Option<String>,
-    /// The site names a witness, which has shown no record of this incarnation
-    #[arg(long)]
-    pub unwitnessed: bool,
-    /// It was given one when the site joined
-    #[arg(long)]
-    pub witness_lost: bool,
-    /// No record of this incarnation has been written to the site's witness yet
-    #[arg(long)]
-    pub witness_unwritten: bool,
-    /// The site's administrator has confirmed its disk since this incarnation's last lease
-    #[arg(long)]
-    pub witness_waived: bool,
-    /// The height of a version that the site's witness has seen it store
-    #[arg(long, default_value_t = 0)]
-    pub witnessed_height: u64,
     /// For the lab's hostile sites, which take their cues from a file.
     #[arg(skip)]
     pub unconfined: bool,
+}
+
+/// What holds when the incarnation's last process has ended. An understudy hears it with its cue.
+#[derive(Debug, clap::Parser)]
+#[command(no_binary_name = true, about = None, long_about = None)]
+struct Facts {
+    /// The uptime since which the warden has run without a pause
+    #[arg(long, value_name = "MS")]
+    awake_since: Option<u64>,
+    /// An uptime after which the warden's scout has seen a quorum of other sites seal
+    #[arg(long, value_name = "MS")]
+    quorum_seen: Option<u64>,
+    /// What the site's witness remembers of this incarnation
+    #[arg(long, value_name = "HEX")]
+    watermark: Option<String>,
+    /// The site names a witness, which has shown no record of this incarnation
+    #[arg(long)]
+    unwitnessed: bool,
+    /// It was given one when the site joined
+    #[arg(long)]
+    witness_lost: bool,
+    /// No record of this incarnation has been written to the site's witness yet
+    #[arg(long)]
+    witness_unwritten: bool,
+    /// The site's administrator has confirmed its disk since this incarnation's last lease
+    #[arg(long)]
+    witness_waived: bool,
+    /// The height of a version that the site's witness has seen it store
+    #[arg(long, default_value_t = 0)]
+    witnessed_height: u64,
 }
 
 fn parse_watermark(text: &str) -> Result<Watermark> {
@@ -91,13 +103,17 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
     septet_server::make_room_for_files().context("cannot raise the limit on open files")?;
     let (folder, handout) = (Folder::new(options.dir), Handout::receive(io::stdin().lock())?);
     let ports = handout.peer_ports(options.incarnation);
+    let binder = LateBinder::inherit();
     // A predecessor may still hold the ports. Without a report, the warden would blame this executable.
-    let peer_ports = PeerPorts::bind(handout.config.peer_listen, &ports)
+    let peer_ports = PeerPorts::bind_by(binder.as_ref(), handout.config.peer_listen, &ports)
         .inspect_err(|_| drop(crate::scout::report(&Report::Started(Level::NEWEST))))?;
     let (cluster, Handout { config, replaced, predecessors, .. }) = (handout.cluster()?, handout);
     let memory_bytes = septet_warden::memory_bytes(&config)?;
-    let mirrors =
-        config.mirrors.clone().map(|it| (FeedPort::bind(it.listen, options.incarnation), it.admit));
+    let mirrors = config
+        .mirrors
+        .clone()
+        .map(|it| (FeedPort::bind(binder.as_ref(), it.listen, options.incarnation), it.admit));
+    drop(binder);
     if mirrors.as_ref().is_some_and(|(feed, _)| feed.port.descriptors().is_empty()) {
         crate::scout::report(&Report::NoFeedPort)?;
     }
@@ -120,8 +136,20 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         gaps = septet_warden::confine_with_calls(&folder, number, sources, &listeners, calls)?;
         gaps.iter().for_each(|gap| tracing::warn!("{}", gap.warning()));
     }
-    let segments = septet_server::shared_file::inherit_channel()
+    let mut segments = septet_server::shared_file::inherit_channel()
         .filter(|_| septet_warden::obstacle_to_segments(&gaps, memory_bytes).is_none());
+    let (mut head_start, mut facts) = (None, options.facts);
+    if options.understudy {
+        let own = (&*folder.data_dir(), options.incarnation);
+        let (read, cue) = understudy::wait_for_cue(
+            (&cluster, config.id),
+            own,
+            segments.take(),
+            &config.dns,
+            conduct.clone(),
+        )?;
+        (head_start, facts) = (Some(read), Facts::try_parse_from(cue)?);
+    }
     let may_be_paused = clock.0 != ClockWay::NeverPaused;
     septet_replica::process::run(Setup {
         replaced,
@@ -136,6 +164,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         data_dir: folder.data_dir(),
         sources: options.sources,
         segments,
+        head_start,
         archive: septet_server::shared_file::inherit_named(septet_server::shared_file::ARCHIVE),
         secrets_dir: folder.secrets_dir(),
         listen: config.peer_listen,
@@ -144,7 +173,7 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         export_to: config.export_to,
         policy: Policy {
             serve_stale: config.serve_stale,
-            witnessed_height: options.witnessed_height,
+            witnessed_height: facts.witnessed_height,
             may_be_paused,
         },
         clock,
@@ -154,14 +183,14 @@ pub fn run(options: Options, conduct: Arc<dyn Conduct>) -> Result<()> {
         http,
         confirmation: options.confirmed,
         synchronized,
-        awake_since: options.awake_since.map(std::time::Duration::from_millis),
-        quorum_seen: options.quorum_seen.map(std::time::Duration::from_millis),
+        awake_since: facts.awake_since.map(std::time::Duration::from_millis),
+        quorum_seen: facts.quorum_seen.map(std::time::Duration::from_millis),
         witness: Recalled {
-            watermark: options.watermark.as_deref().map(parse_watermark).transpose()?,
-            is_unknown: options.unwitnessed,
-            is_lost: options.witness_lost,
-            is_unwritten: options.witness_unwritten,
-            is_waived: options.witness_waived,
+            watermark: facts.watermark.as_deref().map(parse_watermark).transpose()?,
+            is_unknown: facts.unwitnessed,
+            is_lost: facts.witness_lost,
+            is_unwritten: facts.witness_unwritten,
+            is_waived: facts.witness_waived,
         },
         conduct,
     })

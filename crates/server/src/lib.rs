@@ -17,6 +17,7 @@ mod front;
 mod handback;
 mod hatch;
 mod intake;
+pub mod late_binding;
 mod listener;
 mod lobby;
 mod mailbox;

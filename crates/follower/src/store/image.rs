@@ -178,6 +178,9 @@ fn cut(trie: &Trie, within: Prefix, max_bytes: usize) -> impl Iterator<Item = Pr
     })
 }
 
+/// Tells an image from all others that one folder has had: its file's name and size, and its seal.
+pub type Identity = (String, u64, Option<Seal>);
+
 /// An image's file, and what its last record alleges.
 pub struct Image<B> {
     pub file: Reader<B>,
@@ -197,6 +200,11 @@ impl<B: Blob> Image<B> {
             _ => (false, None),
         };
         Ok(Self { file, is_finished, seal, lost_segments: Vec::new() })
+    }
+
+    pub fn identity(&self) -> Identity {
+        let name = self.file.name.rsplit('/').next().unwrap_or_default();
+        (name.into(), self.file.size, self.seal.clone())
     }
 
     pub fn height(&self) -> u64 {

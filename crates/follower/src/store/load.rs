@@ -67,13 +67,24 @@ impl Found {
     }
 }
 
+/// A version that was read from the own folder while the process before was still writing there.
+#[derive(Clone)]
+pub struct Preloaded {
+    /// The image from which it was loaded: see [`Image::identity`].
+    image: image::Identity,
+    /// It has been verified.
+    pub version: Arc<Version>,
+}
+
 /// The outcome of reading one folder.
 pub struct Loaded {
     pub found: Found,
     /// Whether an image and all steps after it verified, so that nothing newer is in the folder.
     pub is_complete: bool,
-    /// The image from which the complete version was loaded, if it is in the own folder.
+    /// The image from which the complete version was loaded, if it is in the own folder and has just been read.
     pub base: Option<StoredFile>,
+    /// The same image, in any folder.
+    origin: Option<image::Identity>,
     /// The own folder's images and segments.
     pub files: Vec<StoredFile>,
     /// The zone's segments that an image lists, and that are damaged or missing.
@@ -99,6 +110,8 @@ pub struct Loader<'a> {
     pub serials: Option<(&'a Serials, u64)>,
     /// Those of the site, for images that list any.
     pub segments: Option<&'a Arc<Segments>>,
+    /// Spares the reading of its image and the work of the steps up to it, if the folder still has those.
+    pub preloaded: Option<&'a Preloaded>,
 }
 
 /// What a start would load from this folder alone, if that is a sealed version.
@@ -107,7 +120,7 @@ pub async fn stored_version(
     cluster: &Cluster,
     segments: Option<&Arc<Segments>>,
 ) -> anyhow::Result<Option<Arc<Version>>> {
-    let loaded = Loader { cluster, history: None, serials: None, segments }.own(storage).await?;
+    let loaded = Loader { segments, ..Loader::new(cluster) }.own(storage).await?;
     Ok(if let Found::Sealed(version) = loaded.found { Some(version) } else { None })
 }
 
@@ -117,17 +130,34 @@ pub async fn foreign_version<B: Blob>(
     cluster: &Cluster,
     segments: Option<&Arc<Segments>>,
 ) -> anyhow::Result<Option<Arc<Version>>> {
-    let (loader, mut found) = (
-        Loader { cluster, history: None, serials: None, segments },
-        Found::Remains(<_>::default()),
-    );
+    let (loader, mut found) =
+        (Loader { segments, ..Loader::new(cluster) }, Found::Remains(<_>::default()));
     for folder in folders {
         found.keep_better(loader.foreign::<B>(folder).await?);
     }
     Ok(if let Found::Sealed(version) = found { Some(version) } else { None })
 }
 
-impl Loader<'_> {
+impl<'a> Loader<'a> {
+    /// One that only finds the version, and only in images that list no segments.
+    pub fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, history: None, serials: None, segments: None, preloaded: None }
+    }
+
+    /// Reads the replica's own `folder` while another process runs in it. Nothing, unless all of it verifies.
+    pub async fn preload<B: Blob>(
+        self,
+        folder: &dyn DataFolder,
+    ) -> anyhow::Result<Option<Preloaded>> {
+        let images = Reader::<B>::foreign_files(folder, image::PARTITION);
+        Ok(match self.read(images, Reader::foreign_files(folder, STEPS)).await? {
+            Loaded { found: Found::Sealed(version), origin: Some(image), .. } => {
+                Some(Preloaded { image, version })
+            }
+            _ => None,
+        })
+    }
+
     /// Reads the replica's own folder.
     pub async fn own(self, storage: &impl Storage) -> anyhow::Result<Loaded> {
         let images = Reader::own_files(storage, image::PARTITION).await?;
@@ -142,7 +172,8 @@ impl Loader<'_> {
     /// An owner that finishes an image shrinks the files before it, also while they are read here.
     /// So what does not verify is reported only if the images have stayed as they were.
     pub async fn foreign<B: Blob>(self, folder: &dyn DataFolder) -> anyhow::Result<Found> {
-        let (loader, mut found) = (Self { history: None, ..self }, Found::Remains(<_>::default()));
+        let (loader, mut found) =
+            (Self { history: None, preloaded: None, ..self }, Found::Remains(<_>::default()));
         let (mut seen, mut unsound) = (Vec::new(), Vec::new());
         for reading in 0..=MAX_READINGS {
             let images = Reader::<B>::foreign_files(folder, image::PARTITION);
@@ -183,8 +214,13 @@ impl Loader<'_> {
 
         let (mut found, mut base) = (Found::Remains(<_>::default()), None);
         let mut unsound = Vec::new();
+        let resumed = self.resume(images.first(), &mut segments).await?;
+        let is_resumed = resumed.is_some();
+        if let Some(version) = resumed {
+            (found, base) = (version, Some(0));
+        }
         // With no image at all the steps are read all the same, for the heights in each segment.
-        for index in 0..images.len().clamp(1, MAX_IMAGES) {
+        for index in (0..images.len().clamp(1, MAX_IMAGES)).filter(|_| !is_resumed) {
             let ((tries, soas), seal) = match images.get_mut(index) {
                 Some(image) => (image.read(self.cluster, self.segments).await?, image.seal.clone()),
                 None => Default::default(),
@@ -216,9 +252,35 @@ impl Loader<'_> {
             unsound,
             lost_segments: images.iter().flat_map(|it| it.lost_segments.clone()).collect(),
             is_complete: base.is_some(),
-            base: base.and_then(|index| describe(images.get(index)?)),
+            base: base.filter(|_| !is_resumed).and_then(|index| describe(images.get(index)?)),
+            origin: base.and_then(|index| Some(images.get(index)?.identity())),
             files: images.iter().filter_map(describe).chain(segments).collect(),
         })
+    }
+
+    /// Goes on from the preloaded version, if that came from the `newest` image.
+    ///
+    /// Rule: it counts as stored only if every step up to it is read again. It was read from the page
+    /// cache, and the flush of its last steps may have failed since.
+    async fn resume<B: Blob>(
+        self,
+        newest: Option<&Image<B>>,
+        segments: &mut [Segment<B>],
+    ) -> anyhow::Result<Option<Found>> {
+        let is_same = |(it, image): &(&Preloaded, &Image<B>)| it.image == image.identity();
+        let Some((Preloaded { version, .. }, image)) = self.preloaded.zip(newest).filter(is_same)
+        else {
+            return Ok(None);
+        };
+        let (state, seal) = (version.state(), Some(version.seal().clone()));
+        let mut replay = Replay::new(self, super::tries_of(state), seal, state.recent_soas.clone());
+        (replay.height, replay.applied_up_to) = (image.height(), version.height());
+        replay.run(segments).await?;
+        if replay.gaps > 0 || replay.height < version.height() {
+            return Ok(None);
+        }
+        let (found, is_complete) = replay.finish(&mut Vec::new())?;
+        Ok(is_complete.then_some(found))
     }
 }
 
@@ -234,6 +296,8 @@ struct Segment<B> {
 struct Replay<'a> {
     loader: Loader<'a>,
     height: u64,
+    /// The tries have the steps up to this height already.
+    applied_up_to: u64,
     tries: [Trie; 2],
     seal: Option<Seal>,
     changes: [Changes; 2],
@@ -257,6 +321,7 @@ impl<'a> Replay<'a> {
         let mut replay = Self {
             loader,
             height,
+            applied_up_to: 0,
             tries,
             seal,
             changes,
@@ -317,6 +382,10 @@ impl<'a> Replay<'a> {
     }
 
     fn take(&mut self, step: Step) {
+        self.height = step.seal.claim.height;
+        if self.height <= self.applied_up_to {
+            return;
+        }
         let Loader { cluster, serials, .. } = self.loader;
         if step.after == 0 {
             // The image of the imported zone lacks the books that follow from genesis.
@@ -327,7 +396,6 @@ impl<'a> Replay<'a> {
             self.seal.as_ref().is_none_or(|it| it.claim.revision() != claim.revision());
         let serials =
             serials.filter(|(all, now_ms)| is_new_zone && all.wants(claim.time_ms, *now_ms));
-        self.height = claim.height;
         self.seal = Some(step.seal);
         self.soas = self.soas.after(&step.zone);
         self.changes[0].extend(step.zone);

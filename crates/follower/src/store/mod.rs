@@ -22,7 +22,7 @@ mod source;
 mod tests;
 
 pub use journal::Journal;
-pub use load::{Found, Loader, foreign_version, stored_version};
+pub use load::{Found, Loader, Preloaded, foreign_version, stored_version};
 pub use prune::unlink;
 pub use records::FROM_DISK;
 pub use records::open as open_records;

@@ -274,8 +274,7 @@ fn known_bug_71_the_zone_is_served_once_five_sites_with_empty_folders_have_fetch
 }
 
 #[test]
-#[should_panic(expected = "updates have stopped")]
-fn known_bug_2002_three_emptied_sites_rejoin_beside_two_that_were_cut_off() {
+fn three_emptied_sites_rejoin_beside_two_that_were_cut_off() {
     let is_stuck = |seed| {
         shows(sim::returns::beside_two_that_trail(seed, apart(25)), "the three never rejoin")
     };

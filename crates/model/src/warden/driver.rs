@@ -40,6 +40,8 @@ impl<'a> Driver<'a> {
             None => self.site.machine.step(event),
         };
         self.note(|| format!("    {event:?} -> {actions:?}"));
+        let Site { machine, understudy, .. } = &mut self.site;
+        understudy.take_if(|number| !machine.spares_understudy(*number, &actions));
         self.site.todo = actions;
         self.site.has_scout &= self.site.machine.is_overdue();
         self.act_until_lasting();
@@ -71,6 +73,7 @@ impl<'a> Driver<'a> {
         self.site
             .exposure
             .take_if(|it| process.conduct == Conduct::Hostile && it.infected.is_none());
+        self.site.understudy.take_if(|own| *own == number && !process.is_ending);
         self.send(Event::Exited(number, exit));
     }
 
@@ -81,6 +84,10 @@ impl<'a> Driver<'a> {
 
     /// Jumps to the next timeout.
     pub fn wait(&mut self) {
+        if self.scenario.has_understudies && self.site.machine.keeps_understudy() {
+            self.site.understudy = Some(self.site.machine.active());
+            self.send(Event::Understudy(true));
+        }
         let time = self.timeout().expect("a timer runs");
         let is_loading = self.site.processes.values().any(|it| !it.is_loaded && !it.is_ending);
         let (active, log) = (self.site.machine.active(), &self.site.log);
@@ -112,7 +119,7 @@ impl<'a> Driver<'a> {
     /// The warden dies, with all its processes.
     pub fn crash(&mut self) {
         (self.site.todo, self.site.processes, self.site.exposure) = Default::default();
-        self.site.has_scout = false;
+        (self.site.has_scout, self.site.understudy) = (false, None);
     }
 
     pub fn start_warden(&mut self) {
@@ -139,12 +146,20 @@ impl<'a> Driver<'a> {
 
     fn perform(&mut self, action: Action) {
         let site = &mut self.site;
+        let is_in_the_way = |understudy| match action {
+            Action::Serve(number) => number != understudy,
+            Action::EraseSecrets(number) | Action::DeleteData(number) => number == understudy,
+            _ => false,
+        };
+        site.check(Promise::UnderstudyIsEnded, !site.understudy.is_some_and(is_in_the_way));
         match action {
             Action::Start { number, is_new, is_cold, serve } => {
                 start(site, number, is_new);
                 let is_infected = site.exposure.is_some_and(|it| it.infected == Some(number));
                 let conduct = if is_infected { Conduct::Hostile } else { Conduct::Correct };
-                site.processes.insert(number, Process { is_cold, conduct, ..Process::default() });
+                let is_preloaded = site.understudy.take_if(|own| *own == number).is_some();
+                let process = Process { is_cold, conduct, is_preloaded, ..Process::default() };
+                site.processes.insert(number, process);
                 if serve {
                     self.perform(Action::Serve(number));
                 }

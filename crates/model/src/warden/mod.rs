@@ -58,6 +58,8 @@ pub enum Promise {
     RecoveredIsTrue,
     /// Orders go to processes that run, starts to incarnations that exist, deletions to idle ones.
     ActionsArePossible,
+    /// An understudy has ended before another incarnation gets the sockets, and before its folders go.
+    UnderstudyIsEnded,
     /// A site with no fault of its own answers without a break, through outages and recoveries.
     AnswersThroughOutages,
     /// Until a recovery is overdue, a replica that may be the fifth voter is not restarted for a handover.
@@ -92,6 +94,8 @@ pub struct Scenario {
     pub is_lockstep: bool,
     /// The faults include backups that come back, and the loss of the disk.
     pub has_backups: bool,
+    /// An understudy is ready whenever a timer runs out, if the machine would keep one.
+    pub has_understudies: bool,
     /// How much may happen.
     pub budget: Budget,
     /// A bug to put into the warden.
@@ -278,6 +282,9 @@ impl Model for Warden {
                         && serving.is_some_and(|it| it != site.machine.active())
                 },
             ),
+            Property::<Self>::sometimes("an understudy takes over", |_, State { site, .. }| {
+                site.processes.values().any(|it| it.is_preloaded)
+            }),
             Property::<Self>::sometimes("a stale incarnation runs", |_, State { site, .. }| {
                 site.processes.keys().any(|number| *number < site::FIRST)
             }),

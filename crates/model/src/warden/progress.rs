@@ -146,6 +146,7 @@ impl Driver<'_> {
                 self.store(number, self.loadable(number));
                 let process = self.process(number);
                 (process.is_loaded, process.has_found_no_source) = (true, false);
+                process.is_preloaded = false;
                 self.send(Event::Report(number, Report::Loaded));
             }
             Progress::FindNoSource(number) => {

@@ -89,6 +89,8 @@ pub struct Process {
     pub conduct: Conduct,
     pub is_cold: bool,
     pub is_loaded: bool,
+    /// It was an understudy, so queries wait for it until it has loaded.
+    pub is_preloaded: bool,
     /// How many of the reports about its stored roster the warden has heard.
     pub reports_heard: u8,
     pub has_asked: bool,
@@ -141,6 +143,8 @@ pub struct Site {
     /// An operator has stopped the site.
     pub is_stopped: bool,
     pub has_scout: bool,
+    /// The incarnation whose next process waits for its cue.
+    pub understudy: Option<u64>,
     pub history: History,
     pub exposure: Option<Exposure>,
     pub broken: Option<Promise>,
@@ -159,6 +163,7 @@ impl Site {
             log: Log::new(peers, Identity { number: FIRST, serial: 0 }),
             is_stopped: true,
             has_scout: false,
+            understudy: None,
             history: History { had_fault: true, ..History::default() },
             exposure: None,
             broken: None,
@@ -186,7 +191,9 @@ impl Site {
     }
 
     pub fn answers(&self) -> bool {
-        self.processes.values().any(|it| it.has_sockets && it.is_loaded && !it.is_ending)
+        let has_zone = |it: &Process| it.is_loaded || it.is_preloaded;
+        self.processes.values().any(|it| it.has_sockets && has_zone(it) && !it.is_ending)
+            || self.understudy.is_some()
     }
 
     /// Whether the site could be one of a quorum, if its warden ran the right incarnation.

@@ -240,8 +240,8 @@ impl Tally {
         self.words.insert(site, (now, word));
     }
 
-    /// Rule: a site that was paused or starved does not take that for the silence of others.
-    fn listen(&mut self, now: Duration) {
+    /// It is still asking. Rule: a site that was paused or starved does not take that for the silence of others.
+    pub fn listen(&mut self, now: Duration) {
         let (total, last) = self.listened;
         let elapsed = now.saturating_sub(last).min(2 * self.timing.renewal);
         self.listened = (total + elapsed, last.max(now));
@@ -259,8 +259,13 @@ impl Tally {
         self.unanswered.iter().filter(move |it| is_due(it.1) && !pledges(*it.0)).map(|it| *it.0)
     }
 
+    /// The sites that it has asked in vain for [`Timing::absence`].
+    pub fn absent_sites(&self, now: Duration) -> impl Iterator<Item = Site> {
+        self.absent_within(Duration::ZERO, now)
+    }
+
     fn absent(&self, now: Duration) -> usize {
-        self.absent_within(Duration::ZERO, now).count()
+        self.absent_sites(now).count()
     }
 
     /// The sites that have pledged for good. They count as present, but never vote again.
@@ -270,7 +275,7 @@ impl Tally {
 
     /// The sites that count as gone for the [SOA of a denial](DenialRule).
     fn gone(&self, now: Duration) -> Vec<Site> {
-        self.absent_within(Duration::ZERO, now).chain(self.withdrawn(now)).collect()
+        self.absent_sites(now).chain(self.withdrawn(now)).collect()
     }
 
     /// Whether more than f sites are about to be absent, which it began to ask a moment apart.
@@ -346,7 +351,7 @@ impl Tally {
     /// not count.
     fn is_settled(&self, serial: u32, needed: usize, now: Duration) -> bool {
         let longest = with_drift(self.timing.longest_grant());
-        let absent = Vec::from_iter(self.absent_within(Duration::ZERO, now));
+        let absent = Vec::from_iter(self.absent_sites(now));
         let present = self.serials.iter().filter(|(site, _)| !absent.contains(site));
         let settled = present.filter(|(_, it)| it.0 == serial && it.1 + longest <= now);
         settled.count() >= needed && !self.proven.has_later_revision()
@@ -608,7 +613,8 @@ impl Inquiry {
             }
             Finding::Pending | Finding::Unconfirmed => return Conclusion::default(),
             // Sites that wake from a pause still vouch, and this one's lease is about to follow.
-            Finding::OthersKnowBetter if now < self.is_ending_until => {
+            // A survivor whose replica is restarted is about to pledge again.
+            Finding::OthersKnowBetter | Finding::TooFewPledges if now < self.is_ending_until => {
                 return Conclusion::default();
             }
             Finding::TooFewPledges | Finding::OthersKnowBetter => return Conclusion::REFUSAL,

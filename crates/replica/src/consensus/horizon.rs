@@ -7,18 +7,25 @@
 //! Rule: an engine leaps only to a view in which it has voted, or that f + 1 voters say they have reached.
 //! That stops no sound cluster. Of any quorum, f + 1 have voted for the newest certificate, so they take it
 //! from whoever has it, and each repeats its newest while it waits.
+//!
+//! Rule: it leaps on any voter's word once f + 1 sites have lost their votes. No quorum is left then, in any
+//! history, until those rejoin, and for that all others must stand in one view.
 
 use super::{copies::Copies, timer::ViewTimer};
-use crate::votes::Scheme;
+use crate::{vote_gate::fitness::rejoin::Straggler, votes::Scheme};
 use bytes::Bytes;
 use commonware_codec::Decode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_cryptography::{certificate::Verifier as _, ed25519::PublicKey, sha256::Digest};
 use commonware_p2p::{Message, Receiver};
-use std::{fmt, num::NonZeroUsize, sync::Arc};
+use commonware_utils::sync::Mutex;
+use septet_protocol::wire::Round;
+use std::{fmt, num::NonZeroUsize, sync::Arc, time::Duration};
 
 /// So many views are no leap. A site that hears only one peer still follows it.
 const NEAR_VIEWS: u64 = 8;
+/// An engine that has been kept from a leap for this long asks whether sites have lost their votes.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// In a message of commonware's resolver, after the request's number.
 const RESPONSE_TAG: u8 = 1;
 
@@ -29,6 +36,9 @@ pub struct Horizon {
     /// The engine counts as having reached this view.
     pub rejoined_view: u64,
     pub copies: Arc<Copies>,
+    pub straggler: Arc<Straggler>,
+    /// The engine's round when a certificate was last hidden, and the time of the first in that round.
+    pub hidden_since: Mutex<(Round, Duration)>,
 }
 
 impl Horizon {
@@ -58,6 +68,18 @@ impl Horizon {
         let near = view.saturating_sub(NEAR_VIEWS);
         self.timer.furthest_view().max(self.rejoined_view) < near
             && !self.timer.has_honest_site_reached(near)
+            && !self.is_quorum_lost()
+    }
+
+    /// It finds that out only after the engine has stood for a while.
+    fn is_quorum_lost(&self) -> bool {
+        let ((round, now), mut hidden) = (self.timer.round_and_time(), self.hidden_since.lock());
+        if hidden.0 != round {
+            *hidden = (round, now);
+        } else if now >= hidden.1 + STUCK_AFTER {
+            self.straggler.stuck_in.set(Some(round));
+        }
+        *self.straggler.may_leap_from.lock() == Some(round)
     }
 }
 
@@ -165,7 +187,11 @@ mod tests {
         let around = Surroundings { node, chain, dates, budgets, health, mempool };
         let timer = Arc::new(ViewTimer::new(around, leaders, 0));
         timer.step(9, septet_protocol::pacemaker::Event::Certified);
-        (Arc::new(Horizon { scheme, timer, rejoined_view: 0, copies: Arc::default() }), roster)
+        let (rejoined_view, copies, straggler, hidden_since) = Default::default();
+        (
+            Arc::new(Horizon { scheme, timer, rejoined_view, copies, straggler, hidden_since }),
+            roster,
+        )
     }
 
     fn message(roster: &Roster, site: Site, bytes: Bytes) -> One {

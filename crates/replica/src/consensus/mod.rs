@@ -306,6 +306,8 @@ impl<E: Runtime> Consensus<E> {
             timer: timer.clone(),
             rejoined_view,
             copies,
+            straggler: self.gate.straggler.clone(),
+            hidden_since: Default::default(),
         });
         let outlet = Outlet::new(sections.clone(), &scheme);
         let sender = outlet.sender(Channel::RepeatedVotes, votes.0.clone());

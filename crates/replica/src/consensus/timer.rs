@@ -80,7 +80,12 @@ impl ViewTimer {
         self.ask(|it| it.view(self.epoch))
     }
 
-    /// The same, or a later one in which it has voted.
+    /// The same with its epoch, and the time.
+    pub fn round_and_time(&self) -> ((u64, u64), std::time::Duration) {
+        ((self.epoch, self.view()), self.around.health.now())
+    }
+
+    /// The same view, or a later one in which it has voted.
     pub fn furthest_view(&self) -> u64 {
         self.ask(|it| it.furthest_view(self.epoch))
     }

@@ -167,6 +167,7 @@ impl Replica {
             policy: config.policy,
             silent: findings.silent(),
             blocks: OnceLock::new(),
+            lookout: Default::default(),
         });
         let requests = Requests {
             chain: chain(),
@@ -195,6 +196,7 @@ impl Replica {
             highest_block,
             folders: Folders {
                 segments: OnceLock::new(),
+                preloaded: Default::default(),
                 limits,
                 room,
                 path: OnceLock::new(),

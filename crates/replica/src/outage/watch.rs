@@ -12,7 +12,7 @@ use futures::{
     future::{join_all, join3},
 };
 use septet_follower::{
-    Chain, Head, Node, Peers,
+    Chain, Head, Node, Peers, Standby,
     runtime::{Reader, Runtime, Watched},
     sync::{Source, Transfers, seal_watch},
 };
@@ -85,6 +85,8 @@ pub struct Watcher {
     pub silent: Reader<Vec<Site>>,
     /// Once they are loaded, with the height that earlier runs are known to have stored.
     pub blocks: OnceLock<(Arc<Blocks>, u64)>,
+    /// The same process has been asking with this since it was an understudy, and does while it exists.
+    pub lookout: Mutex<Option<Arc<Standby>>>,
 }
 
 impl Watcher {
@@ -106,6 +108,7 @@ impl Watcher {
             let (cluster, now) = (self.node.cluster.clone(), self.node.meter.now());
             let mut inquiry =
                 Inquiry::new(cluster, self.node.site, self.outage_policy(), &roster, now);
+            earlier = earlier.or_else(|| self.lookout.lock().take()?.tally());
             earlier.iter().for_each(|earlier| inquiry.tally.go_on_from(earlier));
             let inquiry = Mutex::new(inquiry);
             let (is_heard, shown, wanted, successors, witnessed_until) = Default::default();

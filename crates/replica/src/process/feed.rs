@@ -7,6 +7,7 @@ use septet_follower::Standby;
 use septet_ledger::{MirrorCard, handover::Report};
 use septet_mirror::Feed;
 use septet_protocol::encode;
+use septet_server::late_binding::LateBinder;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 /// How often a process that answers looks whether its mirrors need a warrant.
@@ -23,9 +24,9 @@ impl FeedPort {
     /// Binds that of `incarnation`, given the `first` of the site's two.
     ///
     /// A failure is only logged, since the site's vote matters more. Its status then shows all mirrors as down.
-    pub fn bind(first: SocketAddr, incarnation: u64) -> Self {
+    pub fn bind(binder: Option<&LateBinder>, first: SocketAddr, incarnation: u64) -> Self {
         let address = septet_mirror::feed_address(first, incarnation);
-        let port = PeerPorts::bind_even_if_absent(address).unwrap_or_else(|error| {
+        let port = PeerPorts::bind_even_if_absent(binder, address).unwrap_or_else(|error| {
             tracing::error!("no mirror is served: {error:#}");
             PeerPorts::bind(address.ip(), &[]).expect("it binds nothing")
         });

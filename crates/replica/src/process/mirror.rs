@@ -1,7 +1,7 @@
 //! A [`Mirror`] as a process, behind the sockets that its warden holds. It is here because it shares a
 //! stand-in's runtime, HTTP port and pipes, and uses nothing else of a replica.
 
-use super::{client_threads, diskless, http, peer_ports::PeerPorts, start_bulk_threads, warden};
+use super::{bulk_threads, client_threads, diskless, http, peer_ports::PeerPorts, warden};
 use anyhow::{Context as _, Result};
 use commonware_macros::select;
 use septet_ledger::handover::{Order, Report};
@@ -56,7 +56,7 @@ pub struct MirrorSetup {
 /// Runs the mirror until its warden retires it or is gone.
 pub fn run_mirror(setup: MirrorSetup) -> Result<()> {
     let MirrorSetup { mirror, dns, settings, http, inheritance, mut bequest } = setup;
-    start_bulk_threads(true)?;
+    bulk_threads(true).build_global().context("cannot start threads")?;
     septet_server::totals::start()?;
     let (mirror, no_ports) = (Arc::new(mirror), PeerPorts::bind(Ipv4Addr::LOCALHOST.into(), &[])?);
     let (linking, inheriting) = (mirror.clone(), Arc::new(()));

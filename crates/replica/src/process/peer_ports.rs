@@ -24,6 +24,7 @@ use futures::{FutureExt, future::select_all};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use rand_core::CryptoRng;
 use septet_follower::runtime::DEAD_CONNECTION;
+use septet_server::late_binding::LateBinder;
 use socket2::{Domain, Socket, Type};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -79,15 +80,32 @@ pub struct PeerPorts {
 impl PeerPorts {
     /// Binds the `ports` of `host`.
     pub fn bind(host: IpAddr, ports: &[u16]) -> anyhow::Result<Self> {
-        Self::bind_with(host, ports, false)
+        Self::bind_by(None, host, ports)
+    }
+
+    /// The same, unless another process has the ports. The warden then binds them later, as the `binder`.
+    pub fn bind_by(
+        binder: Option<&LateBinder>,
+        host: IpAddr,
+        ports: &[u16],
+    ) -> anyhow::Result<Self> {
+        Self::bind_with(binder, host, ports, false)
     }
 
     /// The same for one `address`, which this machine may get only later.
-    pub(super) fn bind_even_if_absent(address: SocketAddr) -> anyhow::Result<Self> {
-        Self::bind_with(address.ip(), &[address.port()], true)
+    pub(super) fn bind_even_if_absent(
+        binder: Option<&LateBinder>,
+        address: SocketAddr,
+    ) -> anyhow::Result<Self> {
+        Self::bind_with(binder, address.ip(), &[address.port()], true)
     }
 
-    fn bind_with(host: IpAddr, ports: &[u16], may_be_absent: bool) -> anyhow::Result<Self> {
+    fn bind_with(
+        binder: Option<&LateBinder>,
+        host: IpAddr,
+        ports: &[u16],
+        may_be_absent: bool,
+    ) -> anyhow::Result<Self> {
         let bind = |address: SocketAddr| -> io::Result<_> {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
@@ -96,7 +114,11 @@ impl PeerPorts {
             }
             // Its connections inherit this, and so are reset when they are closed.
             socket.set_linger(Some(Duration::ZERO))?;
-            socket.bind(&address.into()).map(|()| (address, socket))
+            match binder {
+                Some(binder) => binder.ask(&socket, address)?,
+                None => socket.bind(&address.into())?,
+            }
+            Ok((address, socket))
         };
         let addresses = ports.iter().map(|port| SocketAddr::new(host, *port));
         let sockets =

@@ -236,6 +236,7 @@ fn run(setup: Setup, version: Option<Arc<Version>>, is_unfit: impl Fn() -> bool)
                 }
                 Order::Ticket(_)
                 | Order::Alone
+                | Order::Cue(_)
                 | Order::SendVote(_)
                 | Order::Notice(_)
                 | Order::ConfirmDisk

@@ -30,7 +30,7 @@ pub fn orders_for_voter(send_vote: impl Fn(u64) + Send + 'static) -> mpsc::Recei
     orders
 }
 
-fn parse(line: &str) -> Option<Order> {
+pub fn parse(line: &str) -> Option<Order> {
     let warn = |error: &_| tracing::warn!(%error, "the warden has sent an unknown order");
     serde_json::from_str(line).inspect_err(warn).ok()
 }

@@ -22,7 +22,7 @@ pub use keeper::EpochKeeper;
 use crate::{dates::Dates, secrets::PeersMarks, votes::Finalizations};
 use commonware_utils::sync::Mutex;
 use fitness::{
-    rejoin::{Candidate, Rejoining},
+    rejoin::{Candidate, Rejoining, Straggler},
     witness::Witnessed,
 };
 use septet_follower::{
@@ -30,9 +30,12 @@ use septet_follower::{
     runtime::{Reader, Watched, Writer},
     sync::{Role, Transfers},
 };
-use septet_ledger::{Block, CannotVote, PausesProof, Roster, Terms};
+use septet_ledger::{Block, CannotVote, PausesProof, Roster, Site, Terms};
 use septet_protocol::{rejoin::Standstill, wire::Round};
-use std::{ops::Deref, sync::Arc};
+use std::{
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
 
 /// No machine is restored faster, and a running replica looks at the date ten times as often.
 const LEAP_MS: u64 = 5_000;
@@ -56,6 +59,9 @@ pub struct VoteGate {
     vouched_at_ms: Watched<Option<u64>>,
     rejoining: Mutex<Rejoining>,
     pub candidate: Mutex<Candidate>,
+    pub straggler: Arc<Straggler>,
+    /// The sites that an understudy had asked in vain for seconds, up to its cue. It does not wait for those again.
+    pub absent_at_start: OnceLock<Vec<Site>>,
     pub witnessed: Arc<Witnessed>,
     /// The latest epoch and view of which this run has flushed anything to its vote journal.
     pub(crate) journaled_view: Watched<Round>,
@@ -91,6 +97,8 @@ impl VoteGate {
             vouched_at_ms: Default::default(),
             rejoining: Default::default(),
             candidate: Default::default(),
+            straggler: Arc::default(),
+            absent_at_start: OnceLock::new(),
             witnessed: Arc::new(Witnessed::new(is_new_incarnation)),
             journaled_view: Default::default(),
             flush_times: Default::default(),

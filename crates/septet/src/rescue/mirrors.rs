@@ -41,7 +41,7 @@ impl Mirrors {
                 format!("cannot read {}: run `rescue withdraw` again", path.display())
             })?;
         // Mirrors call both ports, and no other process of the site runs.
-        let (port, key) = (FeedPort::bind(mirrors.listen, 0), SigningKey::from_bytes(&seed));
+        let (port, key) = (FeedPort::bind(None, mirrors.listen, 0), SigningKey::from_bytes(&seed));
         Ok(Some(Self { port, admitted: mirrors.admit, key, warrant }))
     }
 

@@ -17,6 +17,8 @@ use std::{
 const STANDSTILL: Duration = Duration::from_secs(5);
 /// Five sound sites that reach each other seal something within this time, whatever came before.
 const MISSED_AFTER: Duration = Duration::from_secs(10);
+/// A site that fails its calls for no longer has only restarted its replica, and stands where it stood.
+const MAX_BREAK: Duration = Duration::from_secs(3);
 const INTERVAL: Duration = Duration::from_millis(500);
 
 /// Reports until the warden is gone. Each port has a thread of its own, since a site that is down
@@ -76,7 +78,7 @@ struct Seen {
     ports: Vec<Port>,
     /// The highest that each has shown, and when it has last risen.
     highest: Vec<(Option<u64>, Option<Duration>)>,
-    /// For each port: its first and last answer since a call has failed, or its own or the highest seal has risen.
+    /// For each port: its first and last answer since a long break, or since its own or the highest seal has risen.
     standing: Vec<Option<(Duration, Duration)>>,
     /// A seal is new only above this. A port's first seal may be of any age.
     old_height: u64,
@@ -99,13 +101,16 @@ impl Seen {
     }
 
     fn note(&mut self, now: Duration, port: usize, height: Option<u64>) {
-        self.heights[port] = height;
-        let since = self.standing[port].map_or(now, |(first, _)| first);
-        self.standing[port] = height.map(|_| (since, now));
+        let has_failed = std::mem::replace(&mut self.heights[port], height).is_none();
         let Some(height) = height else { return };
+        let before =
+            self.standing[port].filter(|(_, last)| !has_failed || now <= *last + MAX_BREAK);
+        self.standing[port] = Some((before.map_or(now, |(first, _)| first), now));
         if height > self.rises.back().map_or(self.old_height, |(_, newest)| *newest) {
             self.rises.push_back((now, height));
-            self.standing.iter_mut().flatten().for_each(|it| *it = (now, now));
+            for (standing, height) in self.standing.iter_mut().zip(&self.heights) {
+                *standing = height.map(|_| (now, now));
+            }
         }
         let (highest, risen_at) = &mut self.highest[port];
         match *highest {
@@ -127,13 +132,13 @@ impl Seen {
         self.highest.chunks(2).filter(|ports| ports.iter().any(has_risen)).count()
     }
 
-    /// The sites that have answered every call for so long, and until just now, with no new seal.
+    /// The sites that have answered for so long, and until just now, with no new seal.
     fn standing_for(&self, time: Duration, now: Duration) -> usize {
         self.sites_with(|port| self.stands(port, time, now))
     }
 
     fn stands(&self, port: usize, time: Duration, now: Duration) -> bool {
-        self.standing[port].is_some_and(|(first, last)| {
+        self.heights[port].and(self.standing[port]).is_some_and(|(first, last)| {
             first + time <= last && now <= last + super::REPLY_TIMEOUT + INTERVAL
         })
     }
@@ -306,8 +311,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no rejoin in two minutes")]
-    fn known_bug_1445_four_voters_that_restart_in_turn_allow_a_rejoin() {
+    fn four_voters_that_restart_in_turn_allow_a_rejoin() {
         let mut seen = Seen::new(6);
         seen.ports.fill(Port::Closed);
         (0..6).for_each(|at| seen.ports[2 * at] = if at < 4 { Port::Voter } else { Port::Keyless });

@@ -198,6 +198,7 @@ impl Warden {
         let why = &format!("{cause} while the warden ran");
         warn!("{why}, so it starts again from the folders that are there now");
         self.children.clear();
+        self.understudy = None;
         (self.vigil, self.followed) = (super::new_vigil(), None);
         self.folder.remove_pid_files();
         self.fail_calls(why);

@@ -52,6 +52,11 @@ impl PublicSockets {
         self.opened_by.as_ref().map(|release| &release.config)
     }
 
+    /// Whether the sockets that are bound now are for incarnation `number`.
+    pub fn are_held_by(&self, number: u64) -> bool {
+        self.listeners.is_some() && self.holder == Some(number)
+    }
+
     pub fn close(&mut self) {
         if self.listeners.is_some() {
             self.closed_at = Some(std::time::Instant::now());
@@ -130,7 +135,10 @@ impl PublicSockets {
 ///
 /// Rule: a replica cannot hold its warden up for long. Most calls wait for the socket's lock, and a
 /// replica can sleep with that, in a send that finds no room.
-fn killing_if_held_up<T>(killers: Vec<impl Fn() + Sync>, calls: impl FnOnce() -> T) -> T {
+pub(super) fn killing_if_held_up<T>(
+    killers: Vec<impl Fn() + Sync>,
+    calls: impl FnOnce() -> T,
+) -> T {
     let killers = &killers;
     thread::scope(|scope| {
         let (_under_way, ended) = mpsc::channel::<()>();

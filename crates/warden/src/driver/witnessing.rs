@@ -7,7 +7,6 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use septet_ledger::{DiskState, Problem, ProblemKind, handover::Order};
-use std::process::Command;
 use tracing::warn;
 
 impl Warden {
@@ -26,26 +25,23 @@ impl Warden {
         })
     }
 
-    /// Tells a process of incarnation `number` at its start what the witness remembers.
-    pub(super) fn show_record(
-        &self,
-        command: &mut Command,
-        number: u64,
-        record: &Record,
-    ) -> Result<()> {
+    /// The arguments that tell a process of incarnation `number` what the witness remembers.
+    pub(super) fn arguments_of(&self, number: u64, record: &Record) -> Result<Vec<String>> {
         let height = Some(record.proven_height(self.releases.cluster())).filter(|it| *it > 0);
         let watermark = record.watermark(number).map(borsh::to_vec).transpose()?;
-        command.args(height.map(|height| format!("--witnessed-height={height}")));
-        command.args(watermark.map(|it| format!("--watermark={}", hex::encode(it))));
         let is_unknown = self.witness.is_on_disk() && !record.knows(number);
         let is_lost = is_unknown
             && number == FOUNDER
             && self.folder.founder_witnessed().read().may_be_present();
-        command.args(is_unknown.then_some("--unwitnessed"));
-        command.args(is_lost.then_some("--witness-lost"));
-        command.args(self.witness.has_yet_to_write(number).then_some("--witness-unwritten"));
-        command.args((self.waived == Some(number)).then_some("--witness-waived"));
-        Ok(())
+        let arguments = [
+            height.map(|height| format!("--witnessed-height={height}")),
+            watermark.map(|it| format!("--watermark={}", hex::encode(it))),
+            is_unknown.then(|| "--unwitnessed".into()),
+            is_lost.then(|| "--witness-lost".into()),
+            self.witness.has_yet_to_write(number).then(|| "--witness-unwritten".into()),
+            (self.waived == Some(number)).then(|| "--witness-waived".into()),
+        ];
+        Ok(arguments.into_iter().flatten().collect())
     }
 
     /// Incarnation `number` holds a lease, so a quorum is there. That ends a waiver. It can also admit a

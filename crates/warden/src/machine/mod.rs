@@ -17,6 +17,7 @@
 //! | `suspension` | when the active replica is kept down for a candidate, and both for a scout |
 //! | `overdue`  | what is done about a recovery that takes too long |
 //! | `departure` | when it is the site's turn to restart or suspend its replica for that |
+//! | `understudy` | when the replica's next process loads the zone ahead of that restart |
 //! | `bar`      | which incarnations stay down, when that has failed again and again |
 //! | `folders`  | what is deleted. Nothing else deletes anything |
 //! | `schedule` | when it is the site's turn |
@@ -31,6 +32,7 @@ mod schedule;
 mod suspension;
 #[cfg(test)]
 mod tests;
+mod understudy;
 
 pub use departure::NOTICE;
 pub use folders::Folders;
@@ -43,6 +45,7 @@ use recovery::{Candidate, Recovery, Request};
 use replica::{MAX_EXITS, Replica};
 use septet_ledger::handover::{self, Standing};
 use std::{collections::BTreeSet, time::Duration};
+use understudy::Understudy;
 
 /// The administrator's choices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -93,6 +96,8 @@ pub enum Event {
     LogStands,
     /// A candidate needs this long to read or fetch the zone. No replica has a say in that.
     LoadingTime(Duration),
+    /// Whether the active incarnation's next process [has loaded the zone](Machine::wants_understudy).
+    Understudy(bool),
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
@@ -107,7 +112,9 @@ pub enum Report {
     Loaded,
     /// It has no version, and finds none at any peer.
     NoSource,
-    /// It has read the site's disk, and fetches a version from its peers.
+    /// It has read the site's disk, and asks its peers for a version.
+    Seeking,
+    /// A part of that version has arrived.
     Fetching,
     /// The disk has no room for it. If it has a version it stays, and ends when there is room.
     NoRoom,
@@ -149,7 +156,8 @@ impl Report {
         Some(match *report {
             handover::Report::Loaded => Self::Loaded,
             handover::Report::NoSource => Self::NoSource,
-            handover::Report::Fetching(_) => Self::Fetching,
+            handover::Report::Fetching(done) if done > 0.0 => Self::Fetching,
+            handover::Report::Fetching(_) => Self::Seeking,
             handover::Report::NoRoom => Self::NoRoom,
             handover::Report::FilesLost => Self::FilesLost,
             handover::Report::Ready(..) => Self::Ready,
@@ -245,6 +253,7 @@ pub struct Machine {
     cannot_start: bool,
     vote: Vote,
     is_crowded: bool,
+    understudy: Understudy,
     actions: Vec<Action>,
 }
 
@@ -265,6 +274,7 @@ impl Machine {
             cannot_start: false,
             vote: Vote::Undecided,
             is_crowded: false,
+            understudy: Understudy::NotReady,
             actions: Vec::new(),
         }
     }
@@ -287,6 +297,7 @@ impl Machine {
             Event::Crowded(is_crowded) => self.is_crowded = is_crowded,
             Event::LogStands => self.on_log_stands(),
             Event::LoadingTime(time) => self.set_loading_time(time),
+            Event::Understudy(is_ready) => self.on_understudy(is_ready),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CannotStart(fails) => self.cannot_start = fails,
             Event::CallOff(reason) => self.call_off(reason),
@@ -297,6 +308,7 @@ impl Machine {
         self.begin_candidate_if_due();
         self.enforce_bar();
         self.run_what_is_due();
+        self.forget_ended_understudy();
         let deletions = self.folders.delete_what_is_needless(&self.ending);
         self.actions.extend(deletions);
         std::mem::take(&mut self.actions)
@@ -376,13 +388,15 @@ impl Machine {
         let Some(run) = sender.and_then(|replica| replica.run.as_mut()) else { return };
         let (was_alone, was_loaded) = (run.is_alone, run.is_loaded);
         run.is_loaded |= report == Report::Loaded;
-        if matches!(report, Report::Loaded | Report::NoSource | Report::Fetching) {
+        if matches!(report, Report::Loaded | Report::NoSource | Report::Seeking | Report::Fetching)
+        {
             (run.has_read_disk, run.has_no_source) =
                 (true, report == Report::NoSource && !is_active);
         }
         match report {
             Report::Loaded if !is_active && !was_loaded => self.on_candidate_loaded(),
             Report::NoSource if !is_active => self.on_no_source(),
+            Report::Fetching if !is_active => self.on_candidate_fetching(),
             Report::NoRoom if !is_active && (was_loaded || self.has_loan_lapsed()) => {
                 self.on_no_room()
             }
@@ -396,6 +410,7 @@ impl Machine {
             Report::Established if was_alone => self.on_established(),
             Report::Loaded
             | Report::NoSource
+            | Report::Seeking
             | Report::Fetching
             | Report::NoRoom
             | Report::FilesLost

@@ -323,6 +323,17 @@ impl Machine {
         }
     }
 
+    /// An unfit replica that has found no version would store a second copy of the same zone. If it is
+    /// needed later, it inherits the candidate's.
+    pub(super) fn on_candidate_fetching(&mut self) {
+        let Replica { number, run, is_unfit, .. } = self.active;
+        if is_unfit && run.is_some_and(|run| run.has_read_disk && !run.is_loaded) {
+            info!("incarnation {number} is unfit, and leaves the fetching to its candidate");
+            self.end(Action::Kill, number);
+            self.active.stay_down();
+        }
+    }
+
     /// This counts as a setback, so that even `stop_first` leaves the zone in the replica's memory.
     pub(super) fn on_files_lost(&mut self) {
         self.recover(Reason::Repair, "the replica's files are gone");
@@ -551,17 +562,24 @@ impl Machine {
         }
     }
 
-    /// The active incarnation keeps its secrets and votes, and a candidate that has the zone
-    /// answers meanwhile. One that was unfit is tried again, in case that finding was false.
+    /// The active incarnation keeps its secrets and votes, and without an understudy a candidate that
+    /// has the zone answers meanwhile. One that was unfit is tried again, in case that finding was false.
     pub(super) fn restart_active(&mut self) {
-        self.end_active();
+        match self.cue_understudy() {
+            true => self.note_restart(),
+            false => self.end_active(),
+        }
         self.active.revive();
     }
 
-    pub(super) fn end_active(&mut self) {
+    fn note_restart(&mut self) {
         warn!("recovery is held up: incarnation {} is restarted", self.active.number);
         self.recovery.iter_mut().for_each(|recovery| recovery.handover_in = Some(Duration::ZERO));
         self.set_departure(Departure::default());
+    }
+
+    pub(super) fn end_active(&mut self) {
+        self.note_restart();
         if let Some(new) = self.candidate.filter(|new| new.replica.is_loaded()) {
             self.serve(new.replica.number);
         }

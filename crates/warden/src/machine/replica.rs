@@ -29,7 +29,7 @@ pub(super) struct Replica {
 }
 
 /// One process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Run {
     pub has_read_disk: bool,
     /// It has last said that no peer offers a version.
@@ -38,6 +38,8 @@ pub(super) struct Run {
     pub is_alone: bool,
     /// Its restart is due, and waits only for the active replica to load.
     pub is_overdue: bool,
+    /// It is restarted as soon as the active replica has loaded, although it does not have the sockets.
+    pub restarts_next: bool,
     /// The time until the exits before it are forgotten.
     steady_in: Duration,
 }
@@ -111,9 +113,7 @@ impl Replica {
     fn begin_run(&mut self) {
         let has_past = self.exits > 0 || self.is_unfit;
         let steady_in = if has_past { STEADY_AFTER } else { Duration::ZERO };
-        let (has_read_disk, has_no_source, is_loaded, is_alone, is_overdue) = Default::default();
-        self.run =
-            Some(Run { has_read_disk, has_no_source, is_loaded, is_alone, is_overdue, steady_in });
+        self.run = Some(Run { steady_in, ..Run::default() });
     }
 }
 
@@ -142,10 +142,11 @@ impl Machine {
         if let Some(number) = self.better_server() {
             self.serve(number);
         }
-        if let Some(new) = self.candidate.filter(|it| it.replica.is_overdue())
-            && self.active.exits > 0
+        if let Some(Replica { number, run: Some(run), .. }) = self.candidate.map(|it| it.replica)
+            && ((run.is_overdue && self.active.exits > 0)
+                || (run.restarts_next && self.serving != Some(number) && self.active.is_loaded()))
         {
-            self.end(Action::Retire, new.replica.number);
+            self.end(Action::Retire, number);
         }
         if self.is_due(&self.active) {
             self.active.begin_run();
@@ -165,10 +166,11 @@ impl Machine {
         }
     }
 
-    /// Where there is memory for only one process, each waits until the other has gone.
+    /// Where there is memory for only one process, each waits until the other has gone. So does an
+    /// understudy, which must have the sockets at once.
     fn is_due(&self, replica: &Replica) -> bool {
-        let is_in_the_way =
-            |other: &u64| self.policy.stop_first || share_ports(*other, replica.number);
+        let waits_for_all = self.policy.stop_first || self.is_understudy_cued();
+        let is_in_the_way = |other: &u64| waits_for_all || share_ports(*other, replica.number);
         replica.run.is_none()
             && replica.start_in == Some(Duration::ZERO)
             && !self.is_in_quarantine()
@@ -199,7 +201,7 @@ impl Machine {
                 (active.is_loaded() && !keeps_them).then_some(active.number)
             }
             // The process that had the sockets may not have let go of them yet.
-            None if !self.ending.is_empty() => None,
+            None if !self.ending.is_empty() || self.is_understudy_cued() => None,
             None => {
                 let loaded = self.replicas().find(|replica| replica.is_loaded());
                 let first = self.replicas().find(|replica| replica.is_coming());

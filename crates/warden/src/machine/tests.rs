@@ -474,12 +474,13 @@ fn a_stopped_replica_returns_if_its_cold_candidate_finds_no_source() {
 }
 
 #[test]
-#[should_panic(expected = "both fetch the zone")]
-fn known_bug_2004_a_replica_with_an_emptied_folder_ends_once_its_candidate_fetches() {
+fn a_replica_with_an_emptied_folder_ends_once_its_candidate_fetches() {
     let (mut site, _) = Site::with(POLICY, &[1], 1);
     site.on(Event::Exited(1, Exit::Unfit));
     site.hear(2, &[NoSource]);
     site.wait_s(1);
+    assert_eq!(site.hear(2, &[Fetching]), [], "it may be loading the only copy");
+    assert_eq!([site.hear(1, &[Seeking]), site.hear(2, &[Seeking])].concat(), []);
     site.hear(2, &[Fetching]);
     site.wait_s(1);
     let runs = |number| site.0.replicas().any(|it| it.number == number && it.run.is_some());
@@ -616,15 +617,6 @@ fn sites_that_keep_silent_towards_the_scout_keep_no_replica_in_place() {
         site.hear(1, &[Loaded]);
         assert!(site.on(LOG_MOVES).contains(&Retire(1)) && site.0.is_suspended());
     }
-}
-
-/// Only the replica's absence shows whether the two sites that the scout does not hear are down.
-#[test]
-#[should_panic(expected = "the fifth voter is restarted")]
-fn known_bug_49_an_overdue_recovery_takes_a_vote_that_is_needed() {
-    let mut site = Site::ticketed();
-    site.on(Event::Vote(Vote::Needed));
-    assert!(!site.wait_s(60).contains(&Retire(1)), "the fifth voter is restarted");
 }
 
 /// Incarnation 2 is in force, but the mark names 1, whose folders have come back. That is so at all
@@ -973,14 +965,46 @@ fn a_suspension_that_waits_for_its_turn_is_called_off_when_the_log_stands_still(
     }
 }
 
-/// The other two survivors refuse meanwhile. A candidate has no key that they know.
+/// Bugs 49 and 781: the fifth voter, and one of three survivors.
 #[test]
-#[should_panic(expected = "nobody pledges")]
-fn known_bug_781_a_survivor_of_an_outage_always_has_a_process_that_can_pledge() {
-    let mut site = Site::ticketed();
-    site.on(Event::Vote(Vote::Undecided));
-    site.wait_s(60);
-    assert!(site.0.active.is_loaded(), "nobody pledges");
+fn an_overdue_replica_is_restarted_on_time_into_a_process_that_has_the_zone_and_the_queries() {
+    for vote in [Vote::Needed, Vote::Undecided] {
+        let mut site = Site::ticketed();
+        site.on(Event::Vote(vote));
+        for _period in 0..3 {
+            assert_eq!((site.wait_s(49), site.0.wants_understudy()), (vec![], false));
+            assert_eq!((site.wait_s(1), site.0.wants_understudy()), (vec![], true));
+            assert_eq!([site.on(Event::Understudy(true)), site.wait_s(9)].concat(), []);
+            assert_eq!(site.wait_s(1), [Retire(1), start(1, true), Alone(1)]);
+            assert!(!site.0.keeps_understudy(), "it is the replica now");
+            assert_eq!(site.hear(1, &[Loaded, Active]), [Retire(2), start(2, false)]);
+            site.hear(2, &[Loaded, ActiveIs(1), Ready]);
+        }
+    }
+}
+
+#[test]
+fn an_understudy_that_is_late_or_has_died_puts_no_restart_off() {
+    for events in [&[][..], &[true, false]] {
+        let mut site = Site::ticketed();
+        site.on(Event::Vote(Vote::Needed));
+        site.wait_s(50);
+        events.iter().for_each(|is_ready| drop(site.on(Event::Understudy(*is_ready))));
+        assert_eq!(site.wait_s(10), [Serve(2), Retire(1), start(1, false), Alone(1)]);
+    }
+}
+
+#[test]
+fn an_understudy_ends_with_a_replica_that_is_replaced_suspended_or_stopped() {
+    let [handover, no_room] = [Active, NoRoom].map(|report| Event::Report(2, report));
+    for event in [handover, no_room, Event::Stop] {
+        let mut site = Site::ticketed();
+        site.wait_s(10);
+        assert!(site.0.wants_understudy(), "its handover has 10 s left");
+        site.on(Event::Understudy(true));
+        site.0.step(event);
+        assert!(!site.0.keeps_understudy(), "{event:?}");
+    }
 }
 
 #[test]

@@ -106,6 +106,27 @@ pub fn memory_bytes(config: &Config) -> Result<u64> {
     memory_or_default(config.memory_mb, spared)
 }
 
+/// How much more memory the site can take, on the machine and in its cgroup.
+pub(crate) fn available_memory_bytes() -> u64 {
+    let field = |file: &Path, name: &str| {
+        let text = fs::read_to_string(file).ok()?;
+        text.lines().find_map(|line| bytes_in(line.strip_prefix(name)?))
+    };
+    let of_machine = field(Path::new("/proc/meminfo"), "MemAvailable:").unwrap_or(0);
+    // The kernel frees the rest of a cgroup's memory when that is needed.
+    let left_in = |cgroup: &Path| {
+        let used = ["anon ", "unevictable "].map(|it| field(&cgroup.join("memory.stat"), it));
+        number_in(&cgroup.join("memory.max")).saturating_sub(used.into_iter().flatten().sum())
+    };
+    own_cgroup().ancestors().map(left_in).fold(of_machine, u64::min)
+}
+
+/// An amount in a file of the kernel: a number of bytes, or one followed by `kB`.
+pub(crate) fn bytes_in(text: &str) -> Option<u64> {
+    let unit = if text.ends_with("kB") { 1024 } else { 1 };
+    text.split_whitespace().next()?.parse::<u64>().ok()?.checked_mul(unit)
+}
+
 /// The default is the machine's memory, less what is `spared` of that.
 fn memory_or_default(memory_mb: Option<NonZeroU32>, spared: impl Fn(u64) -> u64) -> Result<u64> {
     let machine = of_cgroup("memory.max").min(sysinfo()?.ram_total());
@@ -162,10 +183,13 @@ impl Threads {
 
 /// The least limit in the files with this `name` of the process's cgroup (version 2) and its parents.
 fn of_cgroup(name: &str) -> u64 {
+    own_cgroup().ancestors().map(|folder| number_in(&folder.join(name))).fold(u64::MAX, u64::min)
+}
+
+fn own_cgroup() -> PathBuf {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
-    let folder = PathBuf::from(format!("/sys/fs/cgroup{own}"));
-    folder.ancestors().map(|folder| number_in(&folder.join(name))).fold(u64::MAX, u64::min)
+    PathBuf::from(format!("/sys/fs/cgroup{own}"))
 }
 
 /// A file that is missing, or says `max`, sets no limit.

@@ -75,6 +75,11 @@ impl Keeper {
         Ok(keeper)
     }
 
+    /// For an understudy at its cue: the process before it may have removed segments that it had opened.
+    pub(crate) fn forget_removed(&self) {
+        self.links.in_use().retain(|name| self.links.path(*name).exists());
+    }
+
     /// Whether a segment of its process has gone without that process asking for it.
     pub(crate) fn has_lost_a_segment(&self) -> bool {
         let names = self.links.in_use().clone();

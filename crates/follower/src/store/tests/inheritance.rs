@@ -36,6 +36,40 @@ pub(super) fn names(dir: &Path) -> Vec<String> {
     names
 }
 
+/// The height that a start finds in `folder` with the help of what was `preloaded`.
+fn resumed(folder: &Path, log: &Log, preloaded: &Preloaded) -> (u64, bool) {
+    runner(folder).start(|ctx| async move {
+        let loaded = Loader { preloaded: Some(preloaded), ..loader(log) }.own(&ctx).await.unwrap();
+        (loaded.found.height(), loaded.is_complete && loaded.base.is_none())
+    })
+}
+
+#[test]
+fn a_preloaded_version_is_taken_only_with_its_image_and_all_its_steps_on_the_disk() {
+    type Blob = <commonware_runtime::tokio::Context as Storage>::Blob;
+    let (log, dir) = (&log(), tempfile::tempdir().unwrap());
+    let (folder, heights) = (dir.path(), [0, 1, 2].map(|at| log.versions[at].0.height()));
+    let preload = || {
+        let on_disk = FolderOnDisk(folder.into());
+        futures::executor::block_on(loader(log).preload::<Blob>(&on_disk)).unwrap().unwrap()
+    };
+    predecessor(folder, log, 1);
+    let early = preload();
+    runner(folder).start(|ctx| async move {
+        reopen(&ctx, log).await.0.store(vec![to_store(&log.versions[2])]).await.unwrap();
+    });
+    assert_eq!(resumed(folder, log, &early), (heights[2], true), "it takes the later step");
+
+    let (late, steps) = (preload(), names(&folder.join("steps")));
+    fs::remove_file(folder.join("steps").join(&steps[1])).unwrap();
+    assert_eq!(resumed(folder, log, &late), (heights[1], false), "its last step is lost");
+
+    runner(folder).start(|ctx| async move {
+        reopen(&ctx, log).await.0.replace(&log.versions[2].0).await.unwrap();
+    });
+    assert_eq!(resumed(folder, log, &early), (heights[2], false), "its image is replaced");
+}
+
 #[test]
 fn the_newest_version_of_any_source_is_stored_under_the_heirs_own_names() {
     let (log, dir) = (log(), tempfile::tempdir().unwrap());

@@ -163,7 +163,7 @@ fn log() -> Log {
 }
 
 fn loader(log: &Log) -> Loader<'_> {
-    Loader { cluster: &log.cluster, history: None, serials: None, segments: None }
+    Loader::new(&log.cluster)
 }
 
 async fn open_store<E: Runtime>(

@@ -167,6 +167,26 @@ fn assert_no_process_has_the_token(cluster: &Cluster, token: &SoftHsm) {
     }
 }
 
+/// Bugs 49 and 1402. The restart is due after 60 s, and the site's vote is needed.
+#[test]
+fn an_overdue_replica_is_followed_by_a_process_that_has_loaded_the_zone_beside_it() {
+    let (cluster, token, _) = cluster_with_token("60s");
+    token.plug_in("none");
+    cluster.stop(4);
+    cluster.site_command("recover", 1).output().unwrap();
+    let (old, incarnation) = (cluster.replica(1).unwrap(), status(&cluster).incarnation);
+    let is_logged = |words| {
+        poll(Duration::from_secs(400), || cluster.log(1).contains(words).then_some(())).is_some()
+    };
+    assert!(is_logged("an understudy loads the zone"));
+    cluster.save("r1", &add("before"));
+    assert!(is_logged("the understudy takes over"));
+    assert!(!old.is_alive());
+    cluster.save("r1", &add("after"));
+    assert!(about(cluster.replica(1).unwrap(), "cmdline").contains("--understudy"));
+    assert_eq!(status(&cluster).incarnation, incarnation);
+}
+
 /// The replica is restarted, suspended for over 5 s, and restarted again in the next period.
 #[test]
 #[should_panic(expected = "the site refuses")]

@@ -278,6 +278,7 @@ async fn run(ctx: impl Runtime, gate: Arc<VoteGate>, keyring: Arc<Keyring>) -> a
     select! {
         failure = vouch_and_mark => failure,
         _ = exchange::exchange_marks(&ctx, &gate, &marks) => Ok(()),
+        _ = rejoin::look_after_straggler(&ctx, &gate) => Ok(()),
     }
 }
 
@@ -291,7 +292,15 @@ struct Fitness<'a, E> {
 impl<E: Runtime> Fitness<'_, E> {
     async fn vouch(&self) -> anyhow::Result<()> {
         let Self { ctx, gate, marks, .. } = *self;
-        let answered = |sites: usize| marks.until(move |it| it.unsealed.len() + 1 >= sites);
+        let is_settled = |marks: &Marks, site: Site| {
+            marks.unsealed.contains_key(&site)
+                || gate.absent_at_start.get().is_some_and(|absent| absent.contains(&site))
+        };
+        let answered = |sites: usize| {
+            marks.until(move |it| {
+                it.unsealed.len() + 1 >= sites || gate.node.peers().all(|site| is_settled(it, site))
+            })
+        };
         let answered_in_time = |sites| async move {
             select! {
                 _ = answered(sites) => {},

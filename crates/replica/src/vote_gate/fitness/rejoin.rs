@@ -41,7 +41,10 @@ use septet_protocol::{
     wire::{Nonce, Reply, Round, SignedVoteStatus, VoteStatus},
 };
 use septet_zone::trie::Hash;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// A log that has grown by so many blocks has a quorum without this replica.
 const MOVING_BLOCKS: u64 = 32;
@@ -249,6 +252,37 @@ pub(super) async fn wait(
     gate.node.problems.raise(ProblemKind::Rejoined, text);
     gate.node.problems.clear(ProblemKind::Unfit);
     Ok(standstill)
+}
+
+/// Lets a sound replica's engine leap to the others' view, if too few voters are left to vouch for that.
+#[derive(Default)]
+pub struct Straggler {
+    /// The round in which its engine has long stood while peers showed far later ones, until that is looked into.
+    pub stuck_in: Watched<Option<Round>>,
+    /// The same, once more than f sites have said that they have lost their votes.
+    pub may_leap_from: Mutex<Option<Round>>,
+}
+
+/// Asks the peers for their standings whenever the engine is stuck. Never ends.
+pub(super) async fn look_after_straggler(ctx: &impl Runtime, gate: &Arc<VoteGate>) {
+    loop {
+        let round = gate.straggler.stuck_in.wait(|round| *round).await;
+        let (mut nonce, lost) = (Nonce::default(), Mutex::new(BTreeSet::new()));
+        rand_core::Rng::fill_bytes(&mut ctx.child("nonce"), &mut nonce);
+        let hear = |site, signed, ticket: Option<&Notice>| {
+            if let Some((_, VoteStatus::HasLostVotes)) = verify((signed, ticket), gate, site, nonce)
+                && lost.lock().insert(site)
+                && lost.lock().len() > gate.node.cluster.faults()
+            {
+                *gate.straggler.may_leap_from.lock() = Some(round);
+            }
+        };
+        select! {
+            _ = ask_standings(ctx, gate, nonce, hear) => {},
+            _ = ctx.sleep(2 * gate.node.timing.exchange) => {},
+        }
+        gate.straggler.stuck_in.set(None);
+    }
 }
 
 /// The view in which it may rejoin, by the Rule above. A quorum that has given a view up goes on.
