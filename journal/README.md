@@ -876,7 +876,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H26](bug-h26-log-of-a-freed-name.md): `log` lists served records as deleted.
 - [Bug H27](bug-h27-last-replies.md): a handover cuts the delayed replies to `nsupdate` short.
 - [Bug H28](bug-h28-one-key-fills-the-table.md): one registrar slows every other's `nsupdate` to one update a second.
-- [Bug H30](bug-h30-first-query-of-a-connection.md): sound sites refused TCP queries at a routine handover.
+- [Bug H30](bug-h30-first-query-of-a-connection.md): sound sites refused TCP queries at a routine handover. Bug 2176 remains.
+- [Bug H31](bug-h31-refusals-beside-lost-packets.md): sound sites refuse queries beside two dead sites and lost packets (partly fixed).
 - [Bug H33](bug-h33-guard-asks-for-freshness-again.md): between continents, a guard holds queries for over 2 s at a handover (partly fixed).
 - [Bug 2175](bug-2175-proofs-wait-for-a-shared-flush.md): between continents, a guard was 35 ms slower for a name that had just changed.
 - [Bugs H34 and H29](bug-h34-late-after-faults.md): between continents, updates are late around faults.

@@ -13,3 +13,6 @@ Without `query_wait_ms` in its cluster file a guard has the old limit, and the o
 
 **Tests.** client: `known_bug_340_two_far_sites_that_stall_beside_one_honest_site_cost_a_query_only_1_5_s`.
 `two_far_sites_that_stall_do_not_prolong_the_wait_in_an_outage` shows that the two alone cannot do it to three or four survivors.
+
+**Since [follow-ups](bug-h33-guard-asks-for-freshness-again.md),** an honest site needs two such waits at most, and one unless the keys change. We left the three, since sites of 0.3.0 need them.
+A guard could also stop hoping for a site that has owed one reply for longer than a site may wait. Hostile sites would then reply just in time, and overloaded honest ones would lose queries, so that was not built.

@@ -19,6 +19,9 @@ A new connection under an unknown key fetches the roster with a follow-up, and w
 | The slowest answer, s | 2.66 | 2.25 |
 | Answers that took over 1.35 s, more than 2 s from any handover | 8 | 0 |
 
+The script still shows the bug: 7 of 1,492 answers took over 1.7 s, and the slowest 2.0 s, where its finder had 13 of 1,484 and 2.2 s.
+In a scene with two paused or dead sites and a handover every 6 s, the slowest answer took 2.25 s before and 1.68 s afterwards, in one run each.
+
 **What stays open** is the third cause. The slowest queries lose a round of 0.6 to 0.9 s, wait 0.15 to 0.5 s for connections, and need a new round of 0.8 s.
 
 | Option | Why it was not built |

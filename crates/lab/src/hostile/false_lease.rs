@@ -18,6 +18,7 @@ impl Behaviour for FalseLease {
         });
         let tags = grant.map_or_else(Vec::new, |grant| scene.tag_grant(letter.to, &grant));
         let as_run = |run| Message {
+            is_copy: false,
             run,
             fenced: Heights::MAX,
             released: Heights::MAX,

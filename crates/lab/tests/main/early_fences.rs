@@ -115,13 +115,23 @@ fn lost_packets_beside_two_dead_sites_get_no_query_refused() {
     assert!(figures["untouched_waited_permille"].as_u64() < Some(500), "{figures}");
 }
 
-/// Each query then needs an answer from every other survivor, with early fences or without.
+/// Each query then needs an answer from every other survivor. Half of them waited for over 650 ms while
+/// renewals went over only one connection.
+#[test]
+fn lost_packets_seldom_hold_up_a_query_at_sites_that_ask_their_peers() {
+    let (_, output) = sim(MAP, &format!("--seed 1 --log off {LOSSY} --clock peers"), None);
+    let figures: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert!(figures["name_wait_ms"][0].as_u64().unwrap() < 480, "{figures}");
+}
+
+/// At 1% about one seed in twenty shows it, so this takes more.
 /// Which seeds show it changes with every schedule. The first that does ends the test.
 #[test]
 #[should_panic(expected = "queries are refused or late")]
 fn known_bug_22_nor_do_they_at_sites_that_ask_their_peers() {
-    for seed in 1..=8 {
-        figures_of_seed(seed, &format!("{LOSSY} --clock peers"), None);
+    for seed in 1..=20 {
+        let options = format!("{} --clock peers", LOSSY.replace("--loss 1", "--loss 6"));
+        figures_of_seed(seed, &options, None);
     }
 }
 

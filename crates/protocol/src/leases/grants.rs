@@ -65,6 +65,11 @@ impl Given {
         }
     }
 
+    /// Whether `message` has a later ask than the last one, and of the same run.
+    pub fn is_later_ask(&self, message: &Message) -> bool {
+        self.ask.as_ref().is_some_and(|it| it.run == message.run && Some(it.at_us) < message.ask)
+    }
+
     /// That of the asking run's grants, if it has any that this replica still keeps to.
     fn early_floor(&self) -> Option<Reach> {
         let run = self.ask.as_ref()?.run;

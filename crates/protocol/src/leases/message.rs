@@ -14,6 +14,8 @@ pub struct RecentStalls(pub [u8; 10]);
 /// Each peer is sent one at every renewal, and one whenever the sender has fenced or released more.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Message {
+    /// It repeats a renewal, on the link's other connection. See [`Self::is_copy_in`].
+    pub is_copy: bool,
     /// The sender's.
     pub run: Run,
     /// The sender gives no unmarked answer that lacks a version up to this.
@@ -48,6 +50,11 @@ pub struct Message {
 impl Message {
     /// So many fit in a message. A replica in force has about five voting keys.
     pub const MAX_TAGS: usize = 16;
+
+    /// Whether this encoded message [is a copy](Self::is_copy).
+    pub fn is_copy_in(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&1)
+    }
 }
 
 /// Releases each version up to `height` or `round` that all of `holders` have fenced.

@@ -86,6 +86,8 @@ pub struct Leases {
     late: u16,
     /// See [`Self::allow_for_loss`].
     is_lossy: bool,
+    /// See [`Self::copy_renewals`].
+    copies_renewals: bool,
     /// The newest.
     fence: Fence,
     /// The height of the first fence with its roster.
@@ -185,6 +187,7 @@ impl Leases {
             stretch: Duration::ZERO,
             late: 0,
             is_lossy: false,
+            copies_renewals: false,
             in_force_until: on_disk.roster.iter().map(|it| (*it, on_disk.height)).collect(),
             named_at: on_disk.roster.contains(&me.identity).then_some(on_disk.height),
             roster_since: on_disk.height,
@@ -439,10 +442,30 @@ impl Leases {
         self.is_lossy = is_lossy;
     }
 
+    /// While links stall and every grant is needed, each renewal to a far site goes over both connections
+    /// of its link. One lost packet in each direction would otherwise outlast a query's wait.
+    ///
+    /// Rule: a copy counts only if it is ahead of its original. It is then as if the link had dropped the
+    /// messages between, and those are still true when they come.
+    pub fn copy_renewals(&mut self, copies: bool) {
+        self.copies_renewals = copies;
+    }
+
+    /// Whether no more than a quorum have lately given it grants.
+    fn needs_every_grant(&self, now: Duration) -> bool {
+        let since = now.saturating_sub(self.timing.query_wait / 2);
+        self.grantors().filter_map(|it| it.floor_since(since)).count() <= self.quorum
+    }
+
+    /// Whether a lost packet stalls the link to `peer` for longer than the slack.
+    fn is_far(&self, peer: Site) -> bool {
+        self.timing.delays.round_trip(self.me.site, peer) > self.timing.slack
+    }
+
     /// What is added to a lease between this site and `peer`, and to the time for a fence.
     fn stretch_to(&self, peer: Site) -> Duration {
         let round_trip = self.timing.delays.round_trip(self.me.site, peer);
-        let is_stalling = self.is_lossy && round_trip > self.timing.slack;
+        let is_stalling = self.is_lossy && self.is_far(peer);
         (self.stretch + 2 * round_trip * u32::from(is_stalling)).min(MAX_STRETCH)
     }
 
@@ -476,9 +499,13 @@ impl Leases {
         let ask = (self.is_asking && !self.has_relinquished).then_some(now.as_micros() as u64);
         let me = self.me;
         self.partition.count_renewal();
+        let copies = self.copies_renewals && self.needs_every_grant(now);
         for peer in linked.into_iter().filter(|peer| *peer != me.identity) {
             let grant = self.grant(&peer, now);
-            self.outbox.push((Some(peer), Message { ask, grant, ..self.status() }));
+            let renewal = Message { ask, grant, ..self.status() };
+            let is_far = || self.peers.get(&peer).is_some_and(|it| self.is_far(it.site));
+            let copy = (copies && is_far()).then(|| Message { is_copy: true, ..renewal.clone() });
+            self.outbox.extend([renewal].into_iter().chain(copy).map(|it| (Some(peer), it)));
         }
         self.receive(me, Message { ask, ..self.status() }, now);
         let grant = self.grant(&me.identity, now);
@@ -508,6 +535,10 @@ impl Leases {
 
     /// Takes a peer's message.
     pub fn receive(&mut self, from: Peer, message: Message, now: Duration) {
+        let is_ahead = |peer: &PeerState| peer.given.is_later_ask(&message);
+        if message.is_copy && !self.peers.get(&from.identity).is_some_and(is_ahead) {
+            return;
+        }
         if !self.peers.contains_key(&from.identity) {
             // A candidate has links only once its ticket is logged, and asks soon afterwards.
             let is_first = self.peers.keys().all(|it| *it == self.me.identity);
@@ -521,7 +552,8 @@ impl Leases {
         }
         let longest = self.timing.lease(self.me.site, from.site) + self.stretch_to(from.site);
         let peer = self.peers.entry(from.identity).or_default();
-        (peer.site, peer.heard_at) = (from.site, now);
+        // The stalls of the first connection must still show.
+        (peer.site, peer.heard_at) = (from.site, if message.is_copy { peer.heard_at } else { now });
         peer.released = peer.released.higher(message.released);
         (peer.report, peer.round) = ((message.run, message.fenced), message.early.round);
         peer.acceptances.note(message.run, message.early);

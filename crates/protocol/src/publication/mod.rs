@@ -273,6 +273,7 @@ impl Publication {
             }
         }
         leases.allow_for_loss(!are_prompt);
+        leases.copy_renewals(!are_prompt && left.is_some());
     }
 
     fn on_rehearsed(&mut self, mut prospect: Prospect, touched: Touched, now: Duration) {

@@ -93,6 +93,7 @@ fn lease_messages_are_pinned() {
     pin(grant, "6*16 7:8 8:8 9:8 41:8 40:8 2:8 3:8 42:8 43:8");
     let holders = vec![([2; 32], [3; 16])];
     let message = Message {
+        is_copy: true,
         run: [5; 16],
         fenced: heights(11),
         released: heights(21),
@@ -108,9 +109,10 @@ fn lease_messages_are_pinned() {
         stalls: septet_protocol::leases::RecentStalls([9; 10]),
         tags: vec![[8; 32]],
     };
+    assert!(Message::is_copy_in(&borsh::to_vec(&message).unwrap()));
     pin(
         message,
-        "5*16 11:8 10:8 21:8 20:8 1:8 5:8 1 1:8 6:8 7*32 \
+        "1 5*16 11:8 10:8 21:8 20:8 1:8 5:8 1 1:8 6:8 7*32 \
          1 31:8 30:8 1:8 4:8 1:4 2*32 3*16 1 4:8 1 0 1 0 3 0 6 0 9*10 1:4 8*32",
     );
 }

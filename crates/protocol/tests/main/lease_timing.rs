@@ -386,3 +386,43 @@ fn a_candidate_whose_links_are_coming_up_lets_queries_wait_and_one_without_links
     };
     assert_eq!([None, Some(20)].map(cut_off_after), [Some(renewals + 2), Some(renewals + 21)]);
 }
+
+/// Bug 22.
+#[test]
+fn renewals_are_copied_only_to_far_sites_and_while_every_grant_is_needed() {
+    let copied = |granting: Site, is_stalling| {
+        let mut leases = running(3, Timing::new(&settings()[3]));
+        leases.copy_renewals(is_stalling);
+        for site in 1..=granting {
+            let grant = Some(Grant { to: [3; 16], ..Grant::default() });
+            leases.receive(peer(site), Message { grant, ..Message::default() }, START);
+        }
+        leases.renew((1..=7).map(|site| peer(site).identity), START);
+        let copies = leases.take_messages().into_iter().filter(|(_, it)| it.is_copy);
+        Vec::from_iter(copies.map(|(to, _)| to.unwrap()[0]))
+    };
+    assert_eq!(
+        [copied(5, true), copied(5, false), copied(6, true)],
+        [vec![1, 2, 5], vec![], vec![]]
+    );
+}
+
+#[test]
+fn a_copy_counts_only_if_it_is_ahead_of_its_original() {
+    let ask = |run, at_us, is_copy| Message {
+        run: [run; 16],
+        ask: Some(at_us),
+        is_copy,
+        ..Message::default()
+    };
+    let granted =
+        [ask(2, 11, true), ask(2, 9, true), ask(9, 11, true), ask(2, 9, false)].map(|later| {
+            let mut leases = running(1, Timing::new(&Settings::default()));
+            [ask(2, 10, false), later]
+                .into_iter()
+                .for_each(|it| leases.receive(peer(2), it, START));
+            leases.renew([peer(2).identity], START);
+            leases.take_messages()[0].1.grant.map(|it| (it.to[0], it.asked_at_us))
+        });
+    assert_eq!(granted, [11, 10, 10, 9].map(|at_us| Some((2, at_us))));
+}

@@ -46,7 +46,8 @@ fn kind_of((lane, bytes): &Message) -> Kind {
         Lane::Heartbeats => !bytes.is_empty(),
         _ => false,
     };
-    if lane.is_bulk() && !is_small { Kind::Bulk } else { Kind::Control }
+    let is_copy = *lane == Lane::Leases && septet_protocol::leases::Message::is_copy_in(bytes);
+    if (lane.is_bulk() && !is_small) || is_copy { Kind::Bulk } else { Kind::Control }
 }
 
 pub struct Link {

@@ -329,8 +329,10 @@ impl Publisher {
                 // An urgent ask is granted as it is read, and so at the present time.
                 let (now, most) = ((self.uptime)(), MAX_UNREAD * u32::from(!message.is_urgent));
                 let ago = now.saturating_sub(came_at).min(most);
-                pauses.hear(peer, &message, now - ago);
-                self.health.note_heartbeat(peer, &message, ago);
+                if !message.is_copy {
+                    pauses.hear(peer, &message, now - ago);
+                    self.health.note_heartbeat(peer, &message, ago);
+                }
                 self.receive(publication, peer, message, now - ago);
             }
         }
