@@ -41,5 +41,8 @@ That limit now begins anew with each link. A signer also repeats by itself, on a
 - Two hostile sites can make an honest one relay their bytes at any time, at up to 16 MB and 4,096 pieces a second from each.
 - Protocol 10 has the reports, so an earlier build of it takes them for oversized messages.
 
-**What remains.** A hostile relay that wins the race can pass the bytes on slowly, without ever being silent (bug 2150). It keeps the link until the direct route is back. One that drops them is passed over after one more stall.
+**What remains.** The first relayed connection takes six round trips. We cut eight of the map's links beside two dead sites, and every update kept the 2 s. Two cuts got queries refused, the worse one 92 within half a second.
+`known_bug_1100_a_long_link_that_is_cut_beside_two_dead_sites_is_relayed_in_time` plays it. Spares that stand ready for all links while two sites are down have not been tried.
+
+A hostile relay that wins the race can pass the bytes on slowly, without ever being silent (bug 2150). It keeps the link until the direct route is back. One that drops them is passed over after one more stall.
 A direct route that completes handshakes and then stalls, as at a wrong MTU, is dialled again and again, and never relayed.

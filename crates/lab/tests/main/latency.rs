@@ -245,6 +245,24 @@ fn a_link_that_is_cut_beside_two_hostile_sites_is_relayed() {
     measure(map, "4=withhold 5=withhold", Trial { cut_link, ..Trial::default() });
 }
 
+/// Tokyo and Sao Paulo are then far from every site that could relay their link.
+#[test]
+#[should_panic(expected = "queries were refused")]
+fn known_bug_1100_a_long_link_that_is_cut_beside_two_dead_sites_is_relayed_in_time() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    let cut_link = ["5-7@2", "7-5@2"].map(|it| it.parse().unwrap()).into();
+    let trial = Trial {
+        kill: strikes(&["1@0", "2@0"]),
+        cut_link,
+        updates: 40,
+        seconds: 5,
+        ..Trial::default()
+    };
+    let sim::Outcome { violation, figures, .. } = sim::measure(1, map, trial, Plan::default());
+    assert_eq!((violation, figures.unsaved), (None, 0));
+    assert!(figures.marked == 0, "{} queries were refused", figures.marked);
+}
+
 /// Bug H29. The cuts end at different points of a call.
 #[test]
 fn updates_are_on_time_as_soon_as_a_cut_beside_two_dead_sites_has_healed() {
