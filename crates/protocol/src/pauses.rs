@@ -63,7 +63,7 @@ impl PauseWatch {
     /// Takes the reply that a mirror's `session` has just received.
     pub fn hear_replica(&mut self, from: Peer, session: &Session, now: Duration) {
         if let Some((asked_at, heard_at)) = session.last_exchange() {
-            self.compare(from, Exchange { run: self.run, asked_at, heard_at }, heard_at, now);
+            self.compare(from, Exchange { run: session.run(), asked_at, heard_at }, heard_at, now);
         }
     }
 

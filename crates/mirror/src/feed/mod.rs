@@ -37,6 +37,7 @@ use septet_ledger::{
 };
 use septet_protocol::{
     Identity, encode,
+    leases::Run,
     mirror::{Header, Stamp, ToMirror, ToReplica},
 };
 use septet_server::{Exposed, Served};
@@ -68,6 +69,8 @@ pub struct Feed {
     exposed: Exposed,
     sealed: Milestone,
     identity: Identity,
+    /// The date and the uptime at its start.
+    run: Run,
     warrant: Mutex<Option<Warrant>>,
     challenges: Mutex<Challenges>,
     handshake: Handshake,
@@ -130,8 +133,10 @@ impl Feed {
         let (node, sealed) = (follower.node.clone(), follower.chain.sealed.clone());
         let press = Press::new(node.cluster.clone(), follower.history.clone());
         let (identity, warrant) = (identity.verifying_key().to_bytes(), Mutex::default());
+        let run = (u128::from(node.date_ms()) << 64 | node.meter.now().as_nanos()).to_le_bytes();
         Self {
             node,
+            run,
             exposed,
             sealed,
             identity,

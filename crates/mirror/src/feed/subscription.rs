@@ -45,7 +45,7 @@ impl<'a> Subscription<'a> {
             mirror,
             limit,
             challenge: Mutex::default(),
-            state: Watched::new((Subscriber::new(first), false)),
+            state: Watched::new((Subscriber::new(first, feed.run), false)),
         }
     }
 

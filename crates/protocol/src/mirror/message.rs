@@ -5,6 +5,7 @@ use super::{
     recency::{Challenge, Response},
     versions::{VersionId, Versions},
 };
+use crate::leases::Run;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::{RosterProof, SecondaryStatus, Warrant};
 use septet_server::{Denials, Outage, Served, Undecided, Unsealed, View};
@@ -139,6 +140,8 @@ pub struct Cover {
     pub asked: Stamp,
     /// When that had arrived, on the replica's uptime. It can show the mirror a [pause](crate::pauses).
     pub heard_at_us: u64,
+    /// The replica's. Another run may count its uptime on another machine.
+    pub run: Run,
     /// The last whose arrival its lease covers.
     pub leased: Stamp,
     /// The view also covers the queries that arrive for this long after that ask left.

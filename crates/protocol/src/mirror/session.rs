@@ -5,7 +5,7 @@ use super::{
     message::{Cover, Stamp, ToMirror, ToReplica},
     versions::Versions,
 };
-use crate::leases::SUBLEASE;
+use crate::leases::{Run, SUBLEASE};
 use septet_server::{Served, View};
 use septet_zone::{Name, ZoneKey, trie::Trie};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -95,6 +95,11 @@ impl Session {
         (asked.0 > 0).then(|| (Duration::from_nanos(asked.0), Duration::from_micros(heard_at_us)))
     }
 
+    /// The run of the replica that gave that reply.
+    pub fn run(&self) -> Run {
+        self.cover.run
+    }
+
     /// The shortest time from an ask to its reply.
     pub fn round_trip(&self) -> Option<Duration> {
         self.round_trip
@@ -172,7 +177,8 @@ impl Session {
     /// Rule: a view covers no query that arrived after the last ask left. Only a mirror that can rule out a
     /// pause goes by its grant as well.
     fn take_cover(&mut self, cover: Cover) -> Result<(), Breach> {
-        let Cover { asked, leased, sublease_us, pledged, spared, current, heard_at_us: _ } = cover;
+        let Cover { asked, leased, sublease_us, pledged, spared, current, heard_at_us: _, run: _ } =
+            cover;
         if asked.max(leased).max(pledged).max(spared).max(current) > self.asked {
             return Err(Breach::Unasked);
         }

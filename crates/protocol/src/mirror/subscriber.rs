@@ -5,7 +5,10 @@ use super::{
     message::{Cover, Header, Outlook, Stamp, ToMirror},
     versions::{VersionId, Versions},
 };
-use crate::{encode, leases::SUBLEASE};
+use crate::{
+    encode,
+    leases::{Run, SUBLEASE},
+};
 use bytes::Bytes;
 use septet_server::{Served, View};
 use septet_zone::trie::Changes;
@@ -85,9 +88,10 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    /// One that has fetched the sealed version `first`.
-    pub fn new(first: Arc<Served>) -> Self {
-        let (asks, sets, outlook, cover) = Default::default();
+    /// One that has fetched the sealed version `first` from this `run` of the replica.
+    pub fn new(first: Arc<Served>, run: Run) -> Self {
+        let (asks, sets, outlook) = Default::default();
+        let cover = Cover { run, ..Cover::default() };
         Self { asks, held: Versions::starting_from(first), sets, outlook, cover }
     }
 
@@ -107,6 +111,7 @@ impl Subscriber {
         let cover = Cover {
             asked: self.last_ask_by(Duration::MAX),
             heard_at_us: self.asks.back().map_or(0, |(arrived, _)| arrived.as_micros() as u64),
+            run: self.cover.run,
             leased: self.last_ask_by(view.lease_until),
             sublease_us: self.sublease(view).as_micros() as u32,
             pledged: view.outage.as_ref().map(|it| self.last_ask_by(it.until)).unwrap_or_default(),

@@ -48,7 +48,7 @@ struct Link(Subscriber, Session);
 
 impl Link {
     fn new(first: &Arc<Served>) -> Self {
-        Self(Subscriber::new(first.clone()), Session::new(first.clone()))
+        Self(Subscriber::new(first.clone(), [0; 16]), Session::new(first.clone()))
     }
 
     fn ask(&mut self, at_ms: u32) -> &mut Self {
@@ -130,6 +130,25 @@ fn its_replicas_replies_show_a_mirror_a_pause_and_no_delay_feigns_one() {
     assert!(is_missed([50, 0], MS));
     assert!(!is_missed([50, 0], 50 * MS), "its clock saw it");
     assert!(!is_missed([0, 800], MS), "the ask was held up");
+}
+
+/// Bug 2242. In the second link the replica's uptime is ahead by half a minute.
+#[test]
+fn a_pause_that_breaks_the_link_shows_and_a_replica_that_has_moved_feigns_none() {
+    let [version] = versions();
+    let is_missed = |second_run| {
+        let mut watch = PauseWatch::new([0; 16], 0);
+        for (at_ms, ahead_ms, run) in [(10, 0, 1), (110, 30_000, second_run)] {
+            let subscriber = Subscriber::new(version.clone(), [run; 16]);
+            let mut link = Link(subscriber, Session::new(version.clone()));
+            let ToReplica::Ask(stamp) = link.1.ask(at_ms * MS) else { panic!("that is no ask") };
+            link.0.hear(stamp, (1_000 + at_ms + ahead_ms) * MS);
+            link.tell(&leased(&version, 90_000)).unwrap();
+            watch.hear_replica(Peer { site: 1, identity: [1; 32] }, &link.1, (at_ms + 1) * MS);
+        }
+        watch.is_one_missed(|_, _| Some(MS), 1_000 * MS)
+    };
+    assert_eq!([1, 2].map(is_missed), [true, false]);
 }
 
 #[test]
