@@ -35,7 +35,7 @@ const BRIEF_SUMMARY_BYTES: usize = 1 << 10;
 const HELD: Duration = Duration::from_secs(1);
 /// Room for some 50,000 registrars.
 const MAX_ACCOUNTS_BYTES: u64 = 64 << 20;
-/// Room for some six million held names, or five times as many that are locked or reserved.
+/// For sites of 0.3.0, which send these in one piece. Room for some six million held names.
 const MAX_UNDELEGATED_BYTES: u64 = 2 << 30;
 /// What one thread reads at a time.
 const PART_LEAVES: usize = 1 << 14;
@@ -74,13 +74,13 @@ pub struct Fetched {
 impl Fetched {
     /// The zone and the owners of a `state` that is at hand, and that nobody vouches for.
     pub fn of_state(snapshot: Snapshot, state: &septet_ledger::State) -> Option<Self> {
-        let (books, proof) = (state.books.root(), undelegated::prove(&state.books));
+        let books = state.books.root();
         let mut registrars = BTreeMap::from([(Owner::REGISTRY, REGISTRY_AS_OWNER.to_owned())]);
         let accounts = Account::all_proven_by(&state.prove_accounts(), &books)?;
         let keys = Some(proven_keys(&accounts, &RightsProof::of(&state.books), &books)?);
         registrars.extend(accounts.into_iter().map(|it| (it.owner, it.registrar.name)));
-        let undelegated = undelegated::proven_by(&proof, &books)?;
-        let (marked, signers) = (undelegated::marked_by(&proof, &books)?, BTreeMap::new());
+        let undelegated = undelegated::owned_in(&state.books);
+        let (marked, signers) = (undelegated::marked_in(&state.books), BTreeMap::new());
         Some(Self { snapshot, is_fresh: false, registrars, signers, undelegated, marked, keys })
     }
 
@@ -354,10 +354,10 @@ impl Fetcher<'_> {
                 signers.extend(account.registrar.sig0_name.parse().map(|it| (it, account.owner)));
                 names.insert(account.owner, account.registrar.name.clone());
             }
-            body.set_limit(MAX_UNDELEGATED_BYTES);
-            let proof = Excerpt::deserialize_reader(&mut body)?;
-            undelegated = undelegated::proven_by(&proof, &books).ok_or(Failure::NoOwners)?;
-            marked = undelegated::marked_by(&proof, &books).ok_or(Failure::NoOwners)?;
+            let prefix = undelegated::prefix();
+            let part = Excerpt::receive(body.get_mut(), &books, prefix, MAX_UNDELEGATED_BYTES)?;
+            let part = part.ok_or(Failure::NoOwners)?;
+            (undelegated, marked) = (undelegated::owned_in(&part), undelegated::marked_in(&part));
             body.set_limit(MAX_ACCOUNTS_BYTES);
             // Rule: only a version that an earlier release can serve may come without the rights.
             let is_old = history.as_ref().and(level).is_some_and(|it| it < Level::V10);

@@ -111,7 +111,6 @@ pub fn reply(reply: &[u8]) {
 /// Checks that the zone has of each held name exactly the glue that others use, and that the books count
 /// the delegations rightly.
 pub fn holds(state: &septet_ledger::State) {
-    use septet_ledger::undelegated::{marked_by, prove};
     let leaves = Vec::from_iter(state.zone.iter().map(|(_, leaf)| leaf));
     let count = leaves.iter().filter(|leaf| Node::decode(leaf).is_delegation()).count();
     assert_eq!(state.delegations(), Some(count as u64));
@@ -121,7 +120,7 @@ pub fn holds(state: &septet_ledger::State) {
     let is_used = |host: &[u8]| {
         all.iter().any(|it| it.rtype == Rtype::NS && it.rdata == host && it.name != origin())
     };
-    let marked = marked_by(&prove(&state.books), &state.books.root()).unwrap();
+    let marked = septet_ledger::undelegated::marked_in(&state.books);
     for held in marked.iter().filter(|it| it.marks.holds.any()) {
         assert!(held.records.iter().any(|record| record.rtype == Rtype::NS));
         let mut served = Vec::from_iter(all.iter().filter(|it| it.name.ends_with(&held.name)));

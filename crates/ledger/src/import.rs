@@ -1,23 +1,36 @@
-//! Takes a new cluster's imported zone into its books, in its first version.
+//! Takes a new cluster's imported zone into its books, in its first versions.
+//!
+//! Held, locked, reserved and undelegated names may take gigabytes. So they move in
+//! [batches](crate::Block::sign_more), and the first signing begins with the last of those.
 
 use crate::{
-    Quota, census, legacy,
+    Level, Quota, books, census, legacy,
     undelegated::{self, Entry},
 };
 use septet_zone::{Draft, Leaf, Name, Place, trie::Overlay};
 
-/// Reads the whole zone. Gives the longest TTL of the records that are held.
-pub(crate) fn take(books: &mut Overlay, zone: &mut Draft) -> u32 {
+/// Peers must be able to read the step to each version.
+const BATCH_BYTES: usize = 4 << 20;
+
+/// Takes the next batch. With the last it reads the whole zone, and gives the longest TTL of the records
+/// that are held.
+pub(crate) fn take(books: &mut Overlay, zone: &mut Draft, level: Level) -> Option<u32> {
     legacy::names::note_mended(books);
     Quota::write_default(books);
-    let held_ttl_s = undelegated::take_from_import(books, zone);
+    let max_bytes = legacy::blocks::import_batch_bytes(level).unwrap_or(BATCH_BYTES);
+    let earlier_s = books.get(&books::LONGEST_TTL).map_or(0, books::decode);
+    let held_ttl_s = undelegated::take_from_import(books, zone, max_bytes).max(earlier_s);
+    if zone.has_attached() {
+        books.put(books::LONGEST_TTL, Some(books::encode(&held_ttl_s)));
+        return None;
+    }
     census::take(books, zone);
     let before = books.clone();
     let overlooked = Entry::all(&before).flat_map(|(_, entry)| entry.trim_hosts(books, zone));
     let overlooked = overlooked.collect();
     settle_hosts(books, zone, overlooked);
     crate::look_alikes::hold_imported(books, zone);
-    held_ttl_s
+    Some(held_ttl_s)
 }
 
 /// Serves and lists `hosts`, the zone's name servers and all names with records inside held names, as

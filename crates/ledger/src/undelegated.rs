@@ -12,7 +12,7 @@ use septet_zone::{
     leaf::Glue,
     marks::{Holds, Marked, Marks},
     names::{path, suffixes},
-    trie::{Excerpt, Hash, Key, Overlay, Prefix, Trie},
+    trie::{Key, Overlay, Prefix, Trie},
     undelegated::{Attached, MAX_HOSTS, Undelegated},
 };
 use std::collections::BTreeSet;
@@ -322,11 +322,11 @@ pub(crate) fn add(
     }
 }
 
-/// Moves the names that the import has attached to the zone into the books.
+/// Moves the names that the import has attached to the zone into the books, up to about `max_bytes`.
 /// Gives the longest TTL of the records that are held.
-pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) -> u32 {
+pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft, max_bytes: usize) -> u32 {
     let mut longest_s = 0;
-    for entry in zone.take_attached() {
+    for entry in zone.take_attached(max_bytes) {
         match entry {
             Attached::Undelegated(name) => add(books, zone.origin(), [name]),
             Attached::Restore => crate::history::note_earlier_life(books),
@@ -349,39 +349,34 @@ pub(crate) fn take_from_import(books: &mut Overlay, zone: &mut Draft) -> u32 {
     longest_s
 }
 
-fn prefix() -> Prefix {
+/// The part of the books that [`owned_in`] and [`marked_in`] read.
+pub fn prefix() -> Prefix {
     Prefix::new(&books::UNDELEGATED, 7)
 }
 
-/// All these entries of `books`, for [`proven_by`] and [`marked_by`].
-pub fn prove(books: &Trie) -> Excerpt {
-    Excerpt::of(books, prefix())
-}
-
-/// All names with an owner and no delegation in the DNS, held ones too, in the books that have this root, unless `proof` is false.
-pub fn proven_by(proof: &Excerpt, books_root: &Hash) -> Option<Vec<Undelegated>> {
+/// All names with an owner and no delegation in the DNS, held ones too, in genuine `books`.
+pub fn owned_in(books: &Trie) -> Vec<Undelegated> {
     let read = |Entry { name, owner, hosts, .. }| {
         let hosts = hosts.iter().map(|host| to_name(host)).collect();
         Some(Undelegated { name: to_name(&name), owner: owner?, hosts })
     };
-    Some(entries(&proof.verify(books_root, prefix())?).filter_map(read).collect())
+    entries(books).filter_map(read).collect()
 }
 
 /// The same for the names that are held, locked or reserved.
-pub fn marked_by(proof: &Excerpt, books_root: &Hash) -> Option<Vec<Marked>> {
-    let books = proof.verify(books_root, prefix())?;
+pub fn marked_in(books: &Trie) -> Vec<Marked> {
     let read = |Entry { name, marks, .. }| {
         let held = books.get(&books::name_key(books::HELD, &name));
         let records = held.map(|leaf| Delegation::decode(leaf).records).unwrap_or_default();
         Marked { name: to_name(&name), marks, records }
     };
-    Some(entries(&books).filter(|entry| entry.marks.any()).map(read).collect())
+    entries(books).filter(|entry| entry.marks.any()).map(read).collect()
 }
 
-fn entries(excerpt: &Trie) -> impl Iterator<Item = Entry> {
-    let entries = excerpt.iter().take_while(|(key, _)| key[0] == books::UNDELEGATED[0]);
+fn entries(books: &Trie) -> impl Iterator<Item = Entry> {
+    let entries = books.scan(Prefix::new(&books::UNDELEGATED, 8));
     // Level 7 can reserve a text of 256 octets, which is no name and so restricts none.
     entries
-        .map(|(_, value)| books::decode::<Entry>(value))
+        .map(|(_, value)| books::decode::<Entry>(&value))
         .filter(|it| it.name.len() <= MAX_NAME_BYTES)
 }

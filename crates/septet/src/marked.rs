@@ -266,20 +266,12 @@ mod tests {
             state.zone.clone(),
             version.seal().clone(),
         );
-        let (proof, root) = (undelegated::prove(&state.books), state.books.root());
         let (others, marked) =
-            (undelegated::proven_by(&proof, &root), undelegated::marked_by(&proof, &root));
+            (undelegated::owned_in(&state.books), undelegated::marked_in(&state.books));
         let (mut zone, mut owners, name_of) =
             (Vec::new(), Vec::new(), |it: Owner| ["@", "r1", "r2"][it.0 as usize]);
         septet_zone::export(&snapshot, &mut zone).unwrap();
-        septet_zone::export_owners(
-            &snapshot,
-            &others.unwrap(),
-            &marked.unwrap(),
-            name_of,
-            &mut owners,
-        )
-        .unwrap();
+        septet_zone::export_owners(&snapshot, &others, &marked, name_of, &mut owners).unwrap();
         // The books of a restored cluster note that it is one, so its root differs.
         let root = hex::encode(version.seal().claim.root) + "\n";
         [zone, owners]

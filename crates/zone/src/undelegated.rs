@@ -4,7 +4,7 @@
 //! ledger keeps it. Its glue stays in the zone as ordinary signed addresses: *orphan glue*.
 //!
 //! An import hands these names to the ledger as extra entries of its trie, which the zone's digest
-//! in the genesis file then covers. The first block takes them out, before anything is sealed.
+//! in the genesis file then covers. The first blocks take them out, before the zone is signed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use domain::base::iana::Rtype;
 
 use crate::draft::is_address;
-use crate::trie::{Changes, Key};
+use crate::trie::{Changes, Key, Prefix};
 use crate::{Draft, Leaf, Name, Node, Owner, Record, Trie};
 
 /// The keys of the extra entries start so. No name has such a hash.
@@ -21,6 +21,8 @@ const ENTRY_PREFIX: [u8; 12] = [0; 12];
 const FIRST_OTHER_INDEX: u64 = 1 << 63;
 /// This last one says that the import is a restore.
 const RESTORE_INDEX: u64 = u64::MAX;
+/// Two entries of the books, without the name in one of them.
+const BYTES_PER_LABEL: usize = 96;
 
 /// Such a name lists no more hosts than this, which no delegation has room for.
 pub const MAX_HOSTS: usize = 8192;
@@ -86,17 +88,25 @@ pub enum Attached {
     Restore,
 }
 
-pub(crate) fn attached(key: &Key, value: &[u8]) -> Option<Attached> {
-    key.starts_with(&ENTRY_PREFIX).then(|| {
-        if *key == entry_key(RESTORE_INDEX) {
-            return Attached::Restore;
-        } else if *key >= entry_key(FIRST_OTHER_INDEX) {
-            return Attached::Marked(Bytes::copy_from_slice(value));
-        }
-        let Node { name, owner, glue, .. } = Node::decode(value);
-        let hosts = glue.into_iter().map(|stub| stub.name).collect();
-        Attached::Undelegated(Undelegated { name, owner, hosts })
-    })
+pub(crate) fn entries_prefix() -> Prefix {
+    Prefix::new(&entry_key(0), 8 * ENTRY_PREFIX.len())
+}
+
+/// About what the books need for an extra entry. Each name above it may get two entries of its own.
+pub(crate) fn bytes_in_books(value: &[u8]) -> usize {
+    let names = crate::names::suffixes(Leaf::new(value).name());
+    value.len() + names.map(|name| name.len() + BYTES_PER_LABEL).sum::<usize>()
+}
+
+pub(crate) fn attached(key: &Key, value: &[u8]) -> Attached {
+    if *key == entry_key(RESTORE_INDEX) {
+        return Attached::Restore;
+    } else if *key >= entry_key(FIRST_OTHER_INDEX) {
+        return Attached::Marked(Bytes::copy_from_slice(value));
+    }
+    let Node { name, owner, glue, .. } = Node::decode(value);
+    let hosts = glue.into_iter().map(|stub| stub.name).collect();
+    Attached::Undelegated(Undelegated { name, owner, hosts })
 }
 
 /// Copies of the leaves that are no delegations.

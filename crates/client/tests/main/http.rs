@@ -112,7 +112,10 @@ impl Sealed {
         let accounts = books.iter().filter(|(key, _)| key[0] == 0x50 && shown >> key[1] & 1 == 1);
         let accounts = Vec::from_iter(accounts.filter_map(|(key, _)| ProvenLeaf::of(&books, key)));
         borsh::to_writer(&mut image, &accounts).unwrap();
-        [image, borsh::to_vec(&undelegated::prove(&books)).unwrap()]
+        [
+            image,
+            borsh::to_vec(&septet_zone::trie::Excerpt::of(&books, undelegated::prefix())).unwrap(),
+        ]
     }
 
     fn body(self) -> Vec<u8> {

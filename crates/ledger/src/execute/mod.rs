@@ -347,9 +347,10 @@ impl Ledger {
 
         let (key, period) = (before.zone_key(&self.cluster)?, before.period.clone()?);
         let (whole, mut changed) = (self.progress.renewal.whole, false);
-        if self.written.0.height == 0 {
+        if self.written.0.height == 0 || (!whole && block.sign_more && self.zone.has_attached()) {
             self.take_import(&key);
-            if !legacy::blocks::has_no_salt(self.progress.level) {
+            // With a salt the zone is hashed anew, which only its true leaves need.
+            if !(legacy::blocks::has_no_salt(self.progress.level) || self.zone.has_attached()) {
                 salt::choose(&mut self.books, &period, block);
             }
             changed = true;
@@ -373,7 +374,7 @@ impl Ledger {
             changed |= !(decided.is_empty() && deferred.is_empty() && crowded_out.is_empty());
             changed |= crate::look_alikes::hold_after_block(self, block, &mut recorder);
             Ticker::take_requests(self, block);
-        } else if block.sign_more {
+        } else if block.sign_more && !self.zone.has_attached() {
             let Progress { renewal, clock, level, .. } = &mut self.progress;
             let delegations = census::delegations(|key| self.books.get(key));
             let delegations = delegations.filter(|_| !legacy::blocks::has_small_batches(*level));
@@ -415,13 +416,14 @@ impl Ledger {
         })
     }
 
-    /// For the first version. A cluster that is founded again has inherited all that this makes.
+    /// For the first versions. A cluster that is founded again has inherited all that this makes.
     fn take_import(&mut self, key: &ZoneKey) {
         if legacy::raise::take_import(self, key) || self.cluster.genesis.heritage.is_some() {
             return;
         }
-        let held_ttl_s = import::take(&mut self.books, &mut self.zone);
-        crate::quota::Pool::count_members(&mut self.books, self.progress.level);
+        let level = self.progress.level;
+        let Some(held_ttl_s) = import::take(&mut self.books, &mut self.zone, level) else { return };
+        crate::quota::Pool::count_members(&mut self.books, level);
         self.affairs.zone_keys().expect("the key is made").publish(&mut self.zone, key);
         Caches::begin(&mut self.zone, &mut self.books, &self.cluster.genesis.settings, held_ttl_s);
     }

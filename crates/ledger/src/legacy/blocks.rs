@@ -82,3 +82,8 @@ pub(crate) fn has_no_salt(level: Level) -> bool {
 pub(crate) fn has_small_batches(level: Level) -> bool {
     level < Level::V10
 }
+
+/// Below level 10 the first version takes all held names of an import, however many they are.
+pub(crate) fn import_batch_bytes(level: Level) -> Option<usize> {
+    (level < Level::V10).then_some(usize::MAX)
+}

@@ -89,7 +89,7 @@ pub(crate) fn take_import(ledger: &mut Ledger, key: &ZoneKey) -> bool {
     if progress.level >= Level::V9 {
         return false;
     }
-    let held_ttl_s = undelegated::take_from_import(books, zone);
+    let held_ttl_s = undelegated::take_from_import(books, zone, usize::MAX);
     if progress.level >= Level::V8 && cluster.genesis.heritage.is_none() {
         affairs.zone_keys().expect("the key is made").publish(zone, key);
         Caches::begin(zone, books, &cluster.genesis.settings, held_ttl_s);

@@ -10,6 +10,7 @@ mod genesis;
 mod keys;
 mod levels;
 mod look_alikes;
+mod many_held;
 mod old_orders;
 mod operators;
 mod order_counts;

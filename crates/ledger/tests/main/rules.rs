@@ -244,7 +244,7 @@ fn a_provider_cannot_pass_its_number_of_records_by_giving_up_bytes() {
 fn a_name_of_the_registrys_lists_none_of_the_registered_names_below_it() {
     let hosts = |it: &Registry| {
         let books = &it.log.state().books;
-        let all = undelegated::proven_by(&undelegated::prove(books), &books.root()).unwrap();
+        let all = undelegated::owned_in(books);
         all.iter().find(|it| it.name == name("co.quill.")).unwrap().hosts.len()
     };
     let text = "co TXT t\na.co NS ns.b.co\nb.co NS a.\nns.b.co A 192.0.2.1\n";

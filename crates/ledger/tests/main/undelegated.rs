@@ -52,7 +52,7 @@ fn find(log: &Log, at: &str) -> Place {
 
 fn all(log: &Log) -> Vec<Undelegated> {
     let books = &log.state().books;
-    undelegated::proven_by(&undelegated::prove(books), &books.root()).unwrap()
+    undelegated::owned_in(books)
 }
 
 #[test]

@@ -514,7 +514,11 @@ fn write_zone(version: &Version, has: Option<Summary>, mut out: impl Write) -> i
         None => state.zone.write_to(&mut out)?,
     }
     out.write_all(&encode(&state.prove_accounts()))?;
-    out.write_all(&encode(&septet_ledger::undelegated::prove(&state.books)))?;
+    septet_zone::trie::Excerpt::stream(
+        &state.books,
+        septet_ledger::undelegated::prefix(),
+        &mut out,
+    )?;
     out.write_all(&encode(&septet_ledger::RightsProof::of(&state.books)))?;
     out.flush()
 }

@@ -74,7 +74,6 @@ impl Registry {
 
     fn fetch(&self) -> Fetched {
         let (version, state) = (&self.log.versions.last().unwrap().0, self.log.state());
-        let (proof, root) = (undelegated::prove(&state.books), state.books.root());
         Fetched {
             snapshot: Snapshot::new(
                 origin(),
@@ -86,8 +85,8 @@ impl Registry {
             registrars: (0..).map(Owner).zip(["@", "r1", "r2", "r3"].map(String::from)).collect(),
             signers: Default::default(),
             keys: None,
-            undelegated: undelegated::proven_by(&proof, &root).unwrap(),
-            marked: undelegated::marked_by(&proof, &root).unwrap(),
+            undelegated: undelegated::owned_in(&state.books),
+            marked: undelegated::marked_in(&state.books),
         }
     }
 

@@ -218,14 +218,27 @@ impl Draft {
         parts.into_iter().flatten().collect()
     }
 
-    /// Takes out the entries that [`undelegated::attach`] has added to an import.
-    pub fn take_attached(&mut self) -> Vec<Attached> {
-        let read = |(key, value): (&Key, _)| Some((*key, undelegated::attached(key, value)?));
-        let (keys, names): (Vec<Key>, _) =
-            self.finished.iter_from(&[0; 20]).map_while(read).unzip();
+    /// Takes out the first entries that [`undelegated::attach`] has added to an import, until they would
+    /// take `max_bytes` in the books.
+    pub fn take_attached(&mut self, max_bytes: usize) -> Vec<Attached> {
+        let (mut keys, mut names, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (key, value) in self.finished.scan(undelegated::entries_prefix()) {
+            if bytes >= max_bytes {
+                break;
+            }
+            bytes += undelegated::bytes_in_books(&value);
+            names.push(undelegated::attached(&key, &value));
+            keys.push(key);
+        }
         // They are no links of the chain, and to look for each one's neighbours takes quadratic time.
         keys.into_iter().for_each(|key| self.finished.put(key, None));
         names
+    }
+
+    /// Whether any of those is left. Until then no leaf may come or go.
+    pub fn has_attached(&self) -> bool {
+        let first = self.finished.keys_from(&Key::default()).next();
+        first.is_some_and(|key| undelegated::entries_prefix().contains(&key))
     }
 
     /// As [`Trie::prefetch`].

@@ -1,11 +1,19 @@
 //! A proof of all entries under one prefix, from which none can be left out.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::prefix::bit;
 use super::transfer::take_entry;
-use super::{EMPTY_HASH, Hash, KEY_BITS, Key, Prefix, Subtree, Trie, hash, read_at_most};
+use super::{
+    Download, DownloadError, EMPTY_HASH, Hash, KEY_BITS, Key, Prefix, Subtree, Trie, hash,
+    read_at_most,
+};
 use crate::leaf::Salt;
+
+/// In the place of the chunk's length, it says that the entries' hash and an image of them follow.
+const STREAMED: u32 = u32::MAX;
 
 /// The entries under a prefix, and the hashes beside the way down to them, the highest first.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -18,14 +26,47 @@ pub struct Excerpt {
 impl Excerpt {
     /// What `trie`, which has no salt, has under `prefix`.
     pub fn of(trie: &Trie, prefix: Prefix) -> Self {
-        let (key, mut span, mut siblings) = (prefix.first(), trie.span(Prefix::ALL), Vec::new());
-        // A lone entry has no inner hashes above it, so the way may end early.
-        while siblings.len() < prefix.bits() && span.has_several() {
-            let (halves, side) = (span.halves(), usize::from(bit(&key, siblings.len()) == 1));
-            siblings.push(trie.hash(halves[1 - side]));
-            span = halves[side];
+        let (siblings, within) = way_to(trie, prefix);
+        Self { chunk: trie.chunk(within), siblings }
+    }
+
+    /// Writes the same for [`Self::receive`], and copies only a chunk at a time.
+    pub fn stream(trie: &Trie, prefix: Prefix, mut out: impl Write) -> io::Result<()> {
+        let (siblings, within) = way_to(trie, prefix);
+        borsh::to_writer(&mut out, &(siblings, STREAMED, trie.hash_of(within)))?;
+        trie.only(within).write_to(out)
+    }
+
+    /// Reads and [verifies](Self::verify) an excerpt. Each chunk of a [streamed](Self::stream) one is
+    /// checked as it comes. Any other, as release 0.3.0 sends, may have up to `max_unchecked_bytes`.
+    pub fn receive(
+        mut reader: impl Read,
+        root: &Hash,
+        prefix: Prefix,
+        max_unchecked_bytes: u64,
+    ) -> io::Result<Option<Trie>> {
+        let siblings = read_at_most::<KEY_BITS, Hash>(&mut reader)?;
+        let length = u32::deserialize_reader(&mut reader)?;
+        if length != STREAMED {
+            let length = length.to_le_bytes();
+            let chunk =
+                Vec::deserialize_reader(&mut length.chain(reader.take(max_unchecked_bytes)))?;
+            return Ok(Self { siblings, chunk }.verify(root, prefix));
         }
-        Self { chunk: trie.chunk(Prefix::new(&key, siblings.len())), siblings }
+        let (key, depth) = (prefix.first(), siblings.len());
+        let hash = Hash::deserialize_reader(&mut reader)?;
+        if depth > prefix.bits() || hash::climb(hash, &key, &siblings) != *root {
+            return Ok(None);
+        }
+        // These are the roots of a trie that has nothing else: for up to one entry, and for several.
+        let roots = [hash, hash::climb(hash, &key, &vec![EMPTY_HASH; depth])];
+        match Download::default().read_from(reader, |it| roots.contains(it)) {
+            Ok(part) if part.salt().is_none() && part.hash_of(Prefix::new(&key, depth)) == hash => {
+                Ok(Some(part.only(prefix)))
+            }
+            Ok(_) | Err(DownloadError::Mismatch) => Ok(None),
+            Err(DownloadError::Read(error) | DownloadError::Keep(error)) => Err(error),
+        }
     }
 
     /// Exactly the entries under `prefix` of the trie with this `root`, unless it is false.
@@ -73,6 +114,19 @@ impl Excerpt {
     }
 }
 
+/// The hashes beside the way down to `prefix`, and where that ends.
+fn way_to(trie: &Trie, prefix: Prefix) -> (Vec<Hash>, Prefix) {
+    let (key, mut span, mut siblings) = (prefix.first(), trie.span(Prefix::ALL), Vec::new());
+    // A lone entry has no inner hashes above it, so the way may end early.
+    while siblings.len() < prefix.bits() && span.has_several() {
+        let (halves, side) = (span.halves(), usize::from(bit(&key, siblings.len()) == 1));
+        siblings.push(trie.hash(halves[1 - side]));
+        span = halves[side];
+    }
+    let end = Prefix::new(&key, siblings.len());
+    (siblings, end)
+}
+
 /// Takes the entries under `prefix` off the front of `chunk`, and hashes them where they lie.
 fn hash_under(prefix: Prefix, chunk: &mut &[u8]) -> Option<Hash> {
     let within = |rest: &mut _| take_entry(rest).filter(|entry| prefix.contains(entry.key));
@@ -107,6 +161,22 @@ mod tests {
             let other = Prefix::new(&keys[4], 8);
             let is_free = Excerpt::of(&trie, prefix).rules_out(&trie.root(), prefix, other);
             assert_eq!(is_free, set & 16 == 0);
+
+            let receive =
+                |bytes: &[u8]| Excerpt::receive(bytes, &trie.root(), prefix, 999).unwrap();
+            let (whole, mut streamed) = (borsh::to_vec(&Excerpt::of(&trie, prefix)), Vec::new());
+            Excerpt::stream(&trie, prefix, &mut streamed).unwrap();
+            for bytes in [&whole.unwrap(), &streamed] {
+                assert_eq!(receive(bytes).unwrap().root(), proven.root());
+            }
+            let (siblings, within) = way_to(&trie, prefix);
+            let fewer = trie_of(set & !2).only(within);
+            for claimed in [&trie, &fewer] {
+                let mut lie =
+                    borsh::to_vec(&(&siblings, STREAMED, claimed.hash_of(within))).unwrap();
+                fewer.write_to(&mut lie).unwrap();
+                assert_eq!(receive(&lie).is_some(), set & 2 == 0);
+            }
         }
     }
 }

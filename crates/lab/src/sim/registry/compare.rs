@@ -23,7 +23,8 @@ pub fn leaves_in(zone: &Trie) -> impl Iterator<Item = &[u8]> {
 }
 
 pub fn compare(model: &Model, state: &State) -> Result<()> {
-    let (expected, found) = (of_model(model), of_state(state).context("its books give no proof")?);
+    let (expected, found) =
+        (of_model(model), of_state(state).context("its books lack a registrar")?);
     let [lacks, has] =
         [expected.difference(&found), found.difference(&expected)].map(Vec::from_iter);
     ensure!(expected == found, "unlike the model, its state has {has:?} and lacks {lacks:?}");
@@ -79,11 +80,10 @@ pub fn of_zone(zone: &Trie) -> Sentences {
 
 fn of_state(state: &State) -> Option<Sentences> {
     let mut all = of_zone(&state.zone);
-    let (proof, root) = (undelegated::prove(&state.books), state.books.root());
-    for it in undelegated::proven_by(&proof, &root)? {
+    for it in undelegated::owned_in(&state.books) {
         all.insert(format!("{}. belongs to r{}", it.name, it.owner.0));
     }
-    for it in undelegated::marked_by(&proof, &root)? {
+    for it in undelegated::marked_in(&state.books) {
         all.extend(it.records.iter().map(|record| sentence("kept", record)));
         all.extend(
             it.marks.holds.iter().map(|by| format!("{}. is held by {}", it.name, by.as_str())),
