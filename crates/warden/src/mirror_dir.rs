@@ -153,12 +153,13 @@ impl MirrorFolder {
 }
 
 impl MirrorConfig {
-    /// Those by which it rules out a pause. A mirror that calls a trial from another machine is no part of it.
+    /// Those by which it rules out a pause. A mirror is part of a trial only if it calls and answers on loopback.
     pub fn clock(&self, genesis: &Genesis) -> crate::ClockSettings {
+        let mut addresses = self.dns_listen.iter().chain([&self.replica, &self.http_listen]);
         crate::ClockSettings {
             timekeeper: self.timekeeper,
             never_paused: self.never_paused,
-            is_trial: crate::trial::is_trial(&genesis.sites, self.replica.ip()),
+            is_trial: addresses.all(|it| crate::trial::is_trial(&genesis.sites, it.ip())),
             has_missed_a_pause: false,
         }
     }
@@ -228,6 +229,12 @@ mod tests {
         genesis.sites.iter_mut().for_each(|card| card.host = [127, 0, 0, card.id].into());
         assert!(is_unguarded(beside, &genesis) && !is_unguarded(apart, &genesis));
         assert!(own_clock.check("mirror.toml".as_ref(), &genesis).is_ok());
+        // Bug 2221. Its cluster may have moved since it was founded.
+        for address in ["192.0.2.1:53", "[::]:53"] {
+            let mut public = config(beside);
+            public.dns_listen.push(address.parse().unwrap());
+            assert_ne!(public.clock(&genesis).test().0.way, ClockWay::NeverPaused);
+        }
         genesis.sites[6].host = [192, 0, 2, 7].into();
         assert!(!is_unguarded(beside, &genesis));
         assert!(own_clock.check("mirror.toml".as_ref(), &genesis).is_err());
