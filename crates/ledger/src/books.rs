@@ -85,7 +85,7 @@ pub(crate) const LONGEST_TTL: Key = key(0x74);
 pub(crate) const GLUE_QUEUE: Key = key(0x76);
 /// Present while updates are frozen.
 pub(crate) const FROZEN: Key = key(0x78);
-/// The Unix time of the last thaw, if there has been one.
+/// The Unix time of the last thaw, if there has been one. It is never after the log's latest date.
 pub(crate) const LAST_THAW: Key = {
     let mut key = FROZEN;
     key[19] = 1;
@@ -119,6 +119,12 @@ pub(crate) const EARLIER_LIFE: Key = {
 pub(crate) const IDLE_DELETIONS: Key = {
     let mut key = HISTORY;
     key[19] = 2;
+    key
+};
+/// The last [steps](crate::history::Steps) of the log's date. That proof covers them too.
+pub(crate) const DATE_STEPS: Key = {
+    let mut key = HISTORY;
+    key[19] = 3;
     key
 };
 pub(crate) const HISTORY_QUEUE: Key = key(0x88);

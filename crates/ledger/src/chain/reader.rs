@@ -123,6 +123,14 @@ impl Chain {
         in_books.or_else(|| archive(volume, part).filter(|bytes| volume.has(part, bytes)))
     }
 
+    /// The number of the first change in `volume` that is dated at `time_ms` or later.
+    pub fn first_since(&self, volume: &Volume, time_ms: u64, archive: Archive) -> Option<u64> {
+        let links = self.part(volume, Part::Links, archive)?;
+        let first =
+            volume::split(&links).map(|it| Link::decode(it).0).find(|it| it.time_ms >= time_ms);
+        Some(first.map_or(volume.changes.end, |it| it.first))
+    }
+
     /// The last change of each name in `volume`.
     pub(crate) fn last_changes(
         &self,

@@ -317,6 +317,10 @@ impl Ledger {
             Ticker::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms], block.time_ms);
             brake::allow_for_leap(&mut self.books, [parent_steady_ms, steady_ms]);
         }
+        if !legacy::blocks::notes_no_steps(self.progress.level) {
+            let dates_ms = [parent_ms, block.time_ms];
+            crate::history::Steps::note(&mut self.books, dates_ms, steady_ms - parent_steady_ms);
+        }
         let gap_ms = steady_ms.saturating_sub(self.written.0.clock.steady_ms);
         legacy::turns::end_bench_in_stall(self, block);
         // In a log of very slow blocks each looks like a stall, and the steady time keeps up with them.
@@ -364,6 +368,7 @@ impl Ledger {
             self.zone.has_pending_changes = Ticker::read(&self.books).pending().is_some();
             let mandates = legacy::bar::let_through(self, &block.mandates);
             changed |= self.run_mandates(&mandates, &mut recorder, &mut next_level);
+            crate::operators::keep_thaw_in_the_past(&mut self.books, &self.progress);
             let Self { cluster, zone, books, progress, index, written, .. } = self;
             let dates = [progress, &written.0];
             let (origin, books) = (&cluster.origin, (books, &*index, &mut recorder));

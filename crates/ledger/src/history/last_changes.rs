@@ -83,6 +83,7 @@ impl LastChangesProof {
             claim,
             has_earlier_life: totals.get(&books::EARLIER_LIFE).is_some(),
             registrars: super::Registrars::of(&accounts?),
+            steps: super::Steps::of(|key| totals.get(key)),
             cluster: Stamp::cluster_of(key),
             chain,
             read_volumes: 0,
@@ -107,6 +108,8 @@ pub struct LastChanges {
     pub chain: Chain,
     /// Their names at that seal.
     pub registrars: super::Registrars,
+    /// None are known from below level 10.
+    pub steps: super::Steps,
     cluster: [u8; 8],
     /// How many volumes, from the open one back, have gone into `last`.
     read_volumes: usize,

@@ -1,8 +1,10 @@
 //! What the [chain](crate::chain) says of single names: their last changes, and whether they have any.
 
 mod last_changes;
+mod steps;
 
 pub use last_changes::{LastChanges, LastChangesProof, Since};
+pub use steps::Steps;
 
 use crate::{
     books,
@@ -207,5 +209,5 @@ fn bears_on(Entry { name: changed, by, before, after, .. }: &Entry, name: &Name)
         || matches!(by, Author::Registrar(_))
         || is_registered(before)
         || is_registered(after)
-        || records.any(|it| it.name != *changed || it.rtype == Rtype::NS)
+        || records.any(|it| it.name != *changed || [Rtype::NS, Rtype::DS].contains(&it.rtype))
 }

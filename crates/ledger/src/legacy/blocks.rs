@@ -45,6 +45,11 @@ pub(crate) fn forgets_date_of_reading(level: Level) -> bool {
     level < Level::V8
 }
 
+/// Below level 10 the books do not list the steps of the date.
+pub(crate) fn notes_no_steps(level: Level) -> bool {
+    level < Level::V10
+}
+
 /// Below level 8 a leap of the steady time ages the serial period and the brake.
 pub(crate) fn ignores_leaps(level: Level) -> bool {
     level < Level::V8

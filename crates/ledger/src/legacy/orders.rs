@@ -332,3 +332,8 @@ pub(crate) fn notes_no_records(level: Level) -> bool {
 pub(crate) fn notes_unchanged_records(level: Level) -> bool {
     level < Level::V10
 }
+
+/// Below level 10 an order for a host of a name without NS records is noted under the host.
+pub(crate) fn notes_lone_hosts(level: Level) -> bool {
+    level < Level::V10
+}

@@ -200,6 +200,14 @@ pub(crate) fn freezes(books: &Overlay) -> u32 {
     count(books, &Subject::Freezes.key())
 }
 
+/// A thaw under a date that has proved to be ahead counts as made now, which is the latest that it can be.
+pub(crate) fn keep_thaw_in_the_past(books: &mut Overlay, progress: &crate::Progress) {
+    let now_s = progress.latest_date_s();
+    if books.get(&books::LAST_THAW).is_some_and(|it| books::decode::<u64>(it) > now_s) {
+        books.put(books::LAST_THAW, Some(books::encode(&now_s)));
+    }
+}
+
 fn count(books: &Overlay, key: &Key) -> u32 {
     books.get(key).map_or(0, books::decode)
 }

@@ -16,7 +16,7 @@ mod records;
 mod verb;
 
 pub(crate) use apply::{Office, is_key};
-pub(crate) use counts::freezes;
+pub(crate) use counts::{freezes, keep_thaw_in_the_past};
 pub use preview::{Preview, Prior};
 pub(crate) use records::{Rrset, is_address};
 pub use verb::{NameObjection, Verb};

@@ -71,8 +71,17 @@ impl Office<'_> {
         Objection::TooManyRecords
             .unless(rules::check_change(is_cut, parts(&old), parts(&records), limits).is_ok())?;
         self.check_shape(&new, (&leaf, is_cut), [&old, &records])?;
-        let change = Change::between(!old.is_empty(), !records.is_empty());
-        let before = self.look_at(&leaf).0;
+        // Rule: the chain has glue under the name that it belongs to, even if that has no NS records.
+        let is_glue = !is_cut && [Rtype::A, Rtype::AAAA].contains(&new.rtype) && old != records;
+        let mut above = leaf.iter_suffixes().skip(1);
+        let top = above.find(|it| Entry::read(self.books, it.as_slice()).owner.is_some());
+        let (noted, change) = match top {
+            Some(top) if is_glue && !legacy::orders::notes_lone_hosts(level) => {
+                (top, Change::Changed)
+            }
+            _ => (leaf.clone(), Change::between(!old.is_empty(), !records.is_empty())),
+        };
+        let before = self.look_at(&noted).0;
         if !(old.is_empty() && records.is_empty()) {
             self.write_records(&new, (&leaf, is_cut), records.clone())?;
             if leaf == *self.zone.origin() {
@@ -81,7 +90,10 @@ impl Office<'_> {
                     .for_each(|it| undelegated::serve_held_glue(self.books, self.zone, &it.rdata));
             }
         }
-        self.note(order, note_of(&leaf, change, [(before, old), (self.look_at(&leaf).0, records)]));
+        self.note(
+            order,
+            note_of(&noted, change, [(before, old), (self.look_at(&noted).0, records)]),
+        );
         Ok(())
     }
 

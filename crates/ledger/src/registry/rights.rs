@@ -1,11 +1,12 @@
 //! What the operators have ordered for the registrars' keys, as a backup holds it and a genesis restores it.
 
 use super::{DeletionLimit, RedirectionLimit, Role};
-use crate::{Account, Quota, Registrar, books};
+use crate::{Account, Progress, Quota, Registrar, books};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use bytes::Bytes;
 use septet_zone::{
     Owner,
+    proof::ProvenLeaf,
     trie::{Changes, Excerpt, Hash, Key, Prefix, Trie},
 };
 use serde::{Deserialize, Serialize};
@@ -120,14 +121,24 @@ impl Rights {
     }
 }
 
-/// All entries of the books that hold rights, besides the accounts.
+/// All entries of the books that hold rights, besides the accounts. It ends with the log's progress.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct RightsProof([Excerpt; KINDS.len()]);
+pub struct RightsProof([Excerpt; KINDS.len()], Option<ProvenLeaf>);
 
 impl RightsProof {
     /// That for these `books`.
     pub fn of(books: &Trie) -> Self {
-        Self(KINDS.map(|kind| Excerpt::of(books, Prefix::new(&kind, 8))))
+        Self(
+            KINDS.map(|kind| Excerpt::of(books, Prefix::new(&kind, 8))),
+            ProvenLeaf::of(books, &books::PROGRESS),
+        )
+    }
+
+    /// The [date](Progress::latest_date_s) by which the books that have this root judge updates, unless the proof is false.
+    pub fn latest_date_s(&self, books_root: &Hash) -> Option<u64> {
+        let entry = self.1.as_ref()?;
+        (entry.path.root(&books::PROGRESS, &entry.value) == *books_root).then_some(())?;
+        Some(borsh::from_slice::<Progress>(&entry.value).ok()?.latest_date_s())
     }
 
     /// The rights of `accounts` in the books that have this root, unless the proof is false.

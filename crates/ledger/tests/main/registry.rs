@@ -155,6 +155,37 @@ fn known_bug_2102_below_level_9_a_name_has_the_changes_of_all_names_above() {
     assert!(events.is_empty(), "it has the change of a name above");
 }
 
+/// How many changes the history of a name without NS records gains by an order for its host.
+fn orders_about_a_lone_host(level: Level) -> usize {
+    let mut it = Registry::of(level, "bank NS ns.bank\nns.bank A 192.0.2.1\n");
+    order(&mut it.log, Action::Move { delegation: "bank.quill.".into(), to: None }).unwrap();
+    set(&mut it.log, "bank.quill.", "NS", &[]).unwrap();
+    let count = |log: &Log| History::of(log.state(), &name("bank.quill.")).events.len();
+    let before = count(&it.log);
+    set(&mut it.log, "ns.bank.quill.", "A", &["192.0.2.66"]).unwrap();
+    count(&it.log) - before
+}
+
+/// Bug 2227.
+#[test]
+fn a_name_without_servers_has_the_orders_about_its_glue() {
+    assert_eq!(orders_about_a_lone_host(Level::NEWEST), 1);
+}
+
+#[test]
+#[should_panic(expected = "the order is missing")]
+fn known_bug_2227_below_level_10_such_an_order_is_only_under_the_host() {
+    assert!(orders_about_a_lone_host(Level::V8) == 1, "the order is missing");
+}
+
+#[test]
+fn a_host_has_the_orders_about_the_ds_of_a_delegation_of_the_registrys() {
+    let mut it = Registry::of(Level::NEWEST, "nic NS a.nic\na.nic A 192.0.2.1\n");
+    order(&mut it.log, Action::Move { delegation: "nic.quill.".into(), to: None }).unwrap();
+    set(&mut it.log, "nic.quill.", "DS", &[&format!("1 15 2 {}", "01".repeat(32))]).unwrap();
+    assert_eq!(History::of(it.log.state(), &name("a.nic.quill.")).events.len(), 2);
+}
+
 /// Bug 1540.
 #[test]
 fn the_changes_of_a_name_above_bear_that_name() {

@@ -89,8 +89,9 @@ impl Later {
             // The history has whole seconds. Within the stamp's own, the count tells what is later.
             after_stamps.time_s = after_stamps.time_s.min(stamp.time_ms / 1000 + 1);
             if let Some(lag) = lag.filter(|it| !it.is_zero()) {
-                time_s =
-                    time_s.min(Duration::from_millis(stamp.time_ms).saturating_sub(lag).as_secs());
+                let lag_ms = lag.as_millis().try_into().unwrap_or(u64::MAX);
+                let from_ms = changes.steps.earliest_date_ms((count, stamp.time_ms), lag_ms);
+                time_s = time_s.min(from_ms / 1000);
             }
         }
         let no_stamp = match () {

@@ -349,3 +349,28 @@ fn a_name_is_proven_unchanged_behind_more_changes_than_the_books_hold() {
     let outcomes = changes(&early).into_iter().zip(it.carry_out(BACKEND, &early));
     assert!(outcomes.filter(|it| it.1.is_ok()).map(|it| it.0).eq(["change a", "change c"]));
 }
+
+/// Bug 2224.
+#[test]
+fn no_step_of_the_clocks_shortens_the_lag() {
+    let mut it = Registry::new(Level::NEWEST, NAMES);
+    // The uptimes go on as before.
+    let mut uptime_ms = it.log.time_ms;
+    let mut pass = |it: &mut Registry, step_ms: u64, each_ms: u64| {
+        it.log.time_ms += step_ms;
+        for leader in 1..=7 {
+            (it.log.time_ms, uptime_ms) = (it.log.time_ms + each_ms, uptime_ms + each_ms + 100);
+            it.log.append(|block| (block.leader, block.uptime_ms) = (leader, uptime_ms));
+        }
+    };
+    let left = |it: &Registry| {
+        let dump = files(&format!("{}\n{APEX}{NAMES}", it.last_changes().stamp()), None).unwrap();
+        skipped(&it.careful_plan(&dump, Some(Duration::from_secs(60))).unwrap())
+    };
+    pass(&mut it, 0, 100);
+    it.script("add new~ 60 NS a.");
+    pass(&mut it, 3_600_000, 100);
+    assert_eq!(left(&it), [("new".into(), Obstacle::InMargin)]);
+    (0..4).for_each(|_| pass(&mut it, 0, 3_000));
+    assert_eq!(left(&it), []);
+}
