@@ -66,9 +66,10 @@ pub struct Fetched {
     pub undelegated: Vec<Undelegated>,
     /// The same for the names that are held, locked or reserved.
     pub marked: Vec<Marked>,
-    /// With [`Wanted::owners`], the registrars in the order of their admission, and their rights.
+    /// With [`Wanted::owners`], the registrars in the order of their admission, their rights, and the
+    /// latest Unix time by which their updates have been judged, if that is proven.
     /// Sites of earlier releases do not send those.
-    pub keys: Option<(Vec<Account>, Rights)>,
+    pub keys: Option<(Vec<Account>, Rights, Option<u64>)>,
 }
 
 impl Fetched {
@@ -86,7 +87,11 @@ impl Fetched {
 
     /// Writes the owners file: lines of `name registrar`.
     pub fn write_owners(&self, out: impl Write) -> io::Result<()> {
-        let name_of = |owner| self.registrars[&owner].as_str();
+        // The dot tells a registrar of this name from the word for none.
+        let name_of = |owner| match self.registrars[&owner].as_str() {
+            septet_zone::marks::NO_OWNER => "-.",
+            name => name,
+        };
         septet_zone::export_owners(&self.snapshot, &self.undelegated, &self.marked, name_of, out)
     }
 }
@@ -95,9 +100,10 @@ fn proven_keys(
     accounts: &[Account],
     proof: &RightsProof,
     books_root: &Hash,
-) -> Option<(Vec<Account>, Rights)> {
+) -> Option<(Vec<Account>, Rights, Option<u64>)> {
     let by_number = BTreeMap::from_iter(accounts.iter().map(|it| (it.owner, it.clone())));
-    Some((by_number.into_values().collect(), proof.verify(books_root, accounts)?))
+    let (rights, date_s) = (proof.verify(books_root, accounts)?, proof.latest_date_s(books_root));
+    Some((by_number.into_values().collect(), rights, date_s))
 }
 
 /// What [`fetch`] is to bring. By default that is a zone which its serial names.

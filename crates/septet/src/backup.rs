@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use septet_client::Fetched;
-use septet_ledger::{Account, Genesis, Registrar, Rights, Role};
+use septet_ledger::{Account, Genesis, MAX_DATE_STEP_MS, Registrar, Rights, Role};
 use septet_warden::files;
 use septet_zone::{
     Name,
@@ -23,6 +23,8 @@ pub(crate) struct Registrars {
     origin: String,
     /// That of the export, as the other two files name it.
     version: String,
+    /// The Unix time by which the sites judged updates. It is after the export's date if their clocks were behind.
+    latest_date_s: Option<u64>,
     /// In the order in which they were admitted.
     pub registrars: Vec<Registrar>,
     pub rights: Rights,
@@ -34,7 +36,7 @@ pub(crate) struct Registrars {
 impl Registrars {
     /// Gives none if the site that sent `zone` did not tell the rights.
     pub fn of(zone: &Fetched) -> Option<Self> {
-        let (accounts, rights) = zone.keys.clone()?;
+        let (accounts, rights, latest_date_s) = zone.keys.clone()?;
         let mut revoked = Vec::new();
         for Account { registrar, earlier_keys, .. } in &accounts {
             let keys = earlier_keys.iter().filter(|it| **it != registrar.public_key);
@@ -43,7 +45,7 @@ impl Registrars {
         let registrars = accounts.into_iter().map(|it| it.registrar).collect();
         let origin = zone.snapshot.origin().fmt_with_dot().to_string();
         let version = Version::new(&zone.snapshot.seal().claim, zone.snapshot.key()).to_string();
-        Some(Self { origin, version, registrars, rights, revoked })
+        Some(Self { origin, version, latest_date_s, registrars, rights, revoked })
     }
 
     /// Reads a backup of the zone `origin`. With no file there are no registrars.
@@ -79,7 +81,9 @@ impl Registrars {
     /// export: those of this file, or without one all.
     pub fn date_keys(&self, genesis: &mut Genesis, frame: &Frame) {
         let Some(version) = frame.version().or(self.version.parse().ok()) else { return };
-        let mut date_s = version.time_ms / 1000;
+        // Without that date nothing tells whether the sites' clocks were behind, as they can be by a day.
+        let at_most_s = now_s().min((version.time_ms + MAX_DATE_STEP_MS) / 1000);
+        let mut date_s = self.latest_date_s.unwrap_or(at_most_s).max(version.time_ms / 1000);
         // No key would work until that date.
         if date_s > now_s() + CLOCK_TOLERANCE_S {
             note(format_args!(
@@ -112,7 +116,7 @@ impl Registrars {
             match unreplaced.remove(&key.name) {
                 Some(at) if self.registrars[at] == key => {}
                 Some(at) => self.revoked.push(mem::replace(&mut self.registrars[at], key)),
-                None => self.registrars.push(key),
+                None => self.registrars.push(registrar::as_new(key)?),
             }
         }
         Ok(self)

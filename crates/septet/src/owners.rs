@@ -64,6 +64,7 @@ struct Source {
 struct Parsed {
     marked: Marked,
     registrar: String,
+    has_no_owner: bool,
     has_keyword: bool,
     /// That of its name, if that is spelt as in an export.
     hash: Option<Key>,
@@ -186,13 +187,17 @@ impl Owners {
         if frame.ends_in_mid_line() {
             frame.check()?;
         }
-        let Some(Parsed { marked, registrar, has_keyword, hash }) = parsed? else { return Ok(()) };
+        let Some(Parsed { marked, registrar, has_no_owner, has_keyword, hash }) = parsed? else {
+            return Ok(());
+        };
         self.open_end = frame.ends_in_mid_line().then(|| marked.name.clone());
         let is_held = self.mark(&marked, number)?.holds.any();
-        if registrar == NO_OWNER && marked.marks.any() {
-            let is_only_reserved = marked.marks == Marks { is_reserved: true, ..Marks::default() };
-            ensure!(is_only_reserved, "a name that is held or locked needs a registrar");
-            return Ok(());
+        if has_no_owner && marked.marks.any() {
+            if marked.marks == (Marks { is_reserved: true, ..Marks::default() }) {
+                return Ok(());
+            }
+            // Earlier releases have exported a registrar of that name without its dot.
+            ensure!(frame.is_export(), "a name that is held or locked needs a registrar");
         }
         source.exported_up_to = source.exported_up_to.and_then(|last| hash.filter(|it| *it > last));
         if !numbers.contains_key(&registrar) {
@@ -452,6 +457,7 @@ fn parse_line(line: &str, origin: &Name) -> Result<Option<Parsed>> {
         hash: is_as_exported.then(|| nsec3::hash(marked.name.as_slice())),
         marked,
         registrar: registrar.trim_end_matches('.').into(),
+        has_no_owner: registrar == NO_OWNER,
         has_keyword: more.contains(&KEYWORD),
     }))
 }

@@ -4,7 +4,7 @@ use crate::{paths, process::say};
 use anyhow::{Result, ensure};
 use septet_client::RegistrarKey;
 use septet_ledger::Registrar;
-use septet_zone::Name;
+use septet_zone::{Name, marks::NO_OWNER};
 use std::path::{Path, PathBuf};
 
 /// What a registrar can do.
@@ -39,6 +39,16 @@ pub(crate) fn parse_name(text: &str) -> Result<String> {
         "{text} cannot name a registrar: use a host name of up to 253 characters, such as r1 or acme.example"
     );
     Ok(name)
+}
+
+/// Fails if no further registrar may have the name of this one.
+pub(crate) fn as_new(it: Registrar) -> Result<Registrar> {
+    let name = &it.name;
+    ensure!(
+        name != NO_OWNER,
+        "{name} cannot name a registrar, since it means none in an owners file"
+    );
+    Ok(it)
 }
 
 /// Makes a key in `dir`. Returns its entry for the genesis, and the path of its private file.

@@ -250,7 +250,9 @@ impl Wish {
         let origin = &cluster.origin;
         let text = |name: &Name| name.fmt_with_dot().to_string();
         Ok(match self {
-            Self::AddRegistrar { key } => Action::AddRegistrar(registrar::load_public(&key)?),
+            Self::AddRegistrar { key } => {
+                Action::AddRegistrar(registrar::as_new(registrar::load_public(&key)?)?)
+            }
             Self::ChangeKey { key } => Action::ChangeKey(registrar::load_public(&key)?),
             Self::Suspend { registrar } => Action::Suspend { registrar },
             Self::Reinstate { registrar } => Action::Reinstate { registrar },

@@ -26,8 +26,8 @@ pub fn run(survivor: &Survivor, out: &Path) -> Result<()> {
 
     let (root, revision) =
         (seal::root(&state.zone.root(), &state.books.root()), state.revision(origin));
-    let claim =
-        Claim { root, height: state.height(), serial: revision.serial, ..testified.seal().claim };
+    let (height, time_ms) = (state.height(), state.progress.time_ms);
+    let claim = Claim { root, height, time_ms, serial: revision.serial, ..testified.seal().claim };
     let unsigned = Seal { claim, signature: [0; 64] };
     let snapshot = Snapshot::new(origin.clone(), estate.key(), state.zone.clone(), unsigned);
     let zone = Fetched::of_state(snapshot, state).context("its books are damaged")?;

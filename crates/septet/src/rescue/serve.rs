@@ -34,7 +34,7 @@ use septet_zone::{Fact, Revision, Seal};
 use std::{
     fs,
     path::Path,
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, SystemTime},
 };
@@ -50,7 +50,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let Survivor { folder, config, .. } = &survivor;
     let mut last_word = survivor.administrators_word();
     let _lock = folder.lock()?;
-    let voting_keys = remains::voting_keys(&folder.secrets_dir());
+    let voting_keys = Arc::new(Mutex::new(remains::voting_keys(&folder.secrets_dir())));
     let bound = config.check_addresses(folder).and_then(|()| Listeners::bind(config));
     let Listeners { dns, http } = bound.or_else(|error| {
         warn!("{error:#}; the last addresses that worked are tried");
@@ -89,7 +89,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let (tls, keys) = (options.tls.clone(), voting_keys.clone());
     // It may have missed the last key periods, and guards go by the roster of a survivor that has not.
     tls.offer_later(move |key| {
-        keys.iter().find(|it| it.verifying_key().as_bytes() == key).cloned()
+        keys.lock().ok()?.iter().find(|it| it.verifying_key().as_bytes() == key).cloned()
     });
     let testified_seal = survivor.testified_seal();
     let renewed = renewed.map(Arc::new);
@@ -109,7 +109,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
     let hold = |version: Arc<Version>, is_renewed: bool| {
         let named = version.state().affairs.roster.card(config.id).map(|it| it.member.voting_key);
         let is_named = |key: &&Arc<SigningKey>| Some(key.verifying_key().to_bytes()) == named;
-        let voting_key = voting_keys.iter().find(is_named).cloned();
+        let voting_key = voting_keys.lock().ok().and_then(|it| it.iter().find(is_named).cloned());
         let made_s = |seal: &Seal| seal.claim.validity.inception;
         let is_recent =
             testified_seal.as_ref().is_none_or(|it| made_s(version.seal()) >= made_s(it));
@@ -160,8 +160,13 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
             standby.follower.transfers.also_ask([moved, &successors].concat());
         }
     };
-    let show = |held: &Held, files: &Files| {
+    let show = |held: &mut Held, files: &Files| {
         let successor = survivor.successors_seal();
+        // `rescue erase` stores that seal, and a site that has it never answers again.
+        if successor.is_some() {
+            voting_keys.lock().unwrap_or_else(|it| it.into_inner()).clear();
+            held.voting_key = None;
+        }
         standby.follower.transfers.hear_seals(Seals { successor, ..Seals::default() });
         tls.set(held.voting_key.clone());
         standby.hold(held.holding(files, config.serve_stale));
@@ -176,7 +181,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
         standby.announce(&held.version);
     }
     judge(&mut held, &seen);
-    show(&held, &seen);
+    show(&mut held, &seen);
 
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(standby.until_it_has_listened());
@@ -212,15 +217,15 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
             {
                 (new.estate, new.equals) = (held.estate.take(), seen.estate_digest);
                 held = new;
-                show(&held, &seen);
+                show(&mut held, &seen);
             }
             continue;
         }
         // Loading takes long, so the serial is withheld first.
-        show(&held, &seen);
+        show(&mut held, &seen);
         if (last.settled, last.estate_digest) != (seen.settled, seen.estate_digest) {
             judge(&mut held, &seen);
-            show(&held, &seen);
+            show(&mut held, &seen);
         }
         match seen.written.map(|_| survivor.renewed_version()) {
             Some(Ok(version)) if version.seal() != held.version.seal() => {
@@ -238,7 +243,7 @@ pub(crate) fn serve(dir: &Path) -> Result<()> {
                     thread::sleep(NOTICE);
                 }
                 held = new;
-                show(&held, &seen);
+                show(&mut held, &seen);
             }
             Some(Err(error)) => warn!("{error:#}"),
             _ => {}

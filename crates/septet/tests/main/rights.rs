@@ -82,7 +82,17 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     let plain = genesis.replace("--restore-registrars c-backup/registrars", "");
     let keys = machine.shell("echo --origin quill. --registrars c/registrars/*.key");
     machine.succeed(&format!("{} {keys}", plain.replace("new.json", "plain.json")));
-    assert_eq!(machine.json("plain.json")["rights"]["backup_dates"]["r2"], dates["r1"]);
+    assert_eq!(dates["r1"], saved["latest_date_s"]);
+    // Bug 2225. The sites' clocks were an hour behind.
+    let (true_s, behind) = (dates["r1"].as_u64().unwrap(), "behind.json");
+    machine.shell(&format!(
+        "sed 's/time_ms=[0-9]*/time_ms={}000/' c-backup/registrars > behind",
+        true_s - 3600
+    ));
+    let command = genesis.replace(files, "--zone zone --restore-registrars behind");
+    machine.succeed(&format!("{} --origin quill.", command.replace("new.json", behind)));
+    assert_eq!(machine.json(behind)["rights"]["backup_dates"]["r1"], true_s);
+    let plain_s = machine.json("plain.json")["rights"]["backup_dates"]["r2"].as_u64().unwrap();
 
     // Bug 2101. The backup is dated in the year 2096.
     machine.shell("sed 's/time_ms=[0-9]*/time_ms=4000000000000/' c-backup/registrars > ahead");
@@ -90,7 +100,8 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     machine.succeed(&format!("{} --origin quill.", ahead.replace("new.json", "ahead.json")));
     let date_s = machine.json("ahead.json")["rights"]["backup_dates"]["r1"].as_u64().unwrap();
     let now_s = machine.shell("date +%s").trim().parse().unwrap();
-    assert!((dates["r1"].as_u64().unwrap()..=now_s).contains(&date_s), "{date_s}");
+    assert!((true_s..=now_s).contains(&date_s), "{date_s}");
+    assert!((true_s..=date_s).contains(&plain_s), "{plain_s}");
 
     let _up = machine.up(&format!("--dir d {files} {options}"));
     assert_eq!(backup(&machine, "d")["rights"], expected);

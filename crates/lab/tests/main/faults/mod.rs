@@ -10,7 +10,7 @@ mod forks;
 mod kills;
 pub mod load;
 mod outages;
-mod recovery;
+pub mod recovery;
 mod resolvers;
 mod stalls;
 mod witnesses;

@@ -722,6 +722,14 @@ fn the_last_survivor_gives_its_sealed_version_and_its_estate_as_backups() {
     assert!(has("sealed.unproven", "first.quill.") && !has("sealed.unproven", "last.quill."));
     assert!(has("whole", "first.quill.") && has("whole", "last.quill."));
 
+    // Bug 2223. The estate is later than the survivor's own seal.
+    let [sealed_ms, whole_ms] = ["sealed.unproven", "whole"].map(|folder| {
+        let text = fs::read_to_string(shell.folder.join(folder).join("owners")).unwrap();
+        let digits = text.split_once("time_ms=").unwrap().1.split(|c: char| !c.is_ascii_digit());
+        Vec::from_iter(digits)[0].parse::<u64>().unwrap()
+    });
+    assert!(sealed_ms < whole_ms, "{sealed_ms} and {whole_ms}");
+
     let read = |file| fs::read_to_string(shell.folder.join("whole").join(file)).unwrap();
     let builder =
         Cluster::builder().zone_text("quill.", &read("zone")).owners_text(&read("owners"));

@@ -1,6 +1,7 @@
 //! docs/runbooks/renew-signatures.md, and then docs/runbooks/refound.md.
 
 use super::*;
+use crate::faults::recovery::memory;
 use septet_client::{Client, Outcome, RegistrarKey, SignedUpdate, script};
 use septet_lab::{cluster::PATIENCE, dns, zone::Zone};
 use std::{
@@ -325,10 +326,18 @@ fn three_survivors_renew_the_signatures_and_found_the_cluster_again() {
     shell.wait_until_all_serve("new-cluster.json");
     shell.at(2).fail(&second(&deal), "dealt to before is running");
     shell.at(2).fail(&abandon, "dealt to before is running");
+    // Bug 2229. A survivor that is left running forgets its voting keys.
+    let folders = fs::read_dir(shell.folder.join("site-7/secrets")).unwrap();
+    let secrets = folders.flat_map(|it| memory::secrets_in(&it.unwrap().path())).collect();
+    let server = old_servers.last().unwrap().0.id();
+    let has_secrets = || !memory::find(&memory::steal(server), &secrets, &[]).is_empty();
+    let is_readable = nix::unistd::geteuid().is_root();
+    assert!(!is_readable || has_secrets());
     for site in SURVIVORS {
         shell.at(site).succeed(&step(REFOUND, "rescue erase"));
         shell.at(site).fail("rescue deal --dir $DIR founding.json --out again", "secrets");
     }
+    wait_until("its memory has no erased secret", || !is_readable || !has_secrets());
 
     // It is an ordinary cluster: it restarts, refreshes its shares, and does without two sites.
     drop(wardens.remove(0));

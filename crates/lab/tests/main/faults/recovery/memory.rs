@@ -48,7 +48,7 @@ pub fn random_words(memory: &[u8]) -> BTreeSet<&[u8; 32]> {
 }
 
 /// The keys and summands in `folder`, by the names of their files.
-fn secrets_in(folder: &Path) -> BTreeMap<String, Vec<[u8; 32]>> {
+pub fn secrets_in(folder: &Path) -> BTreeMap<String, Vec<[u8; 32]>> {
     let read = |entry: fs::DirEntry| {
         let (name, file) = (entry.file_name().into_string().ok()?, fs::read(entry.path()).ok()?);
         // Formats come before a secret, and a checksum after it.
@@ -91,7 +91,7 @@ fn grant_key(voting_key: &[u8; 32], holder: &[u8; 32]) -> [u8; 32] {
 }
 
 /// The names of the `secrets` and of the shares of `log` that `memory` holds.
-fn find(
+pub fn find(
     memory: &[u8],
     secrets: &BTreeMap<String, Vec<[u8; 32]>>,
     log: &[Period],

@@ -3,7 +3,7 @@
 mod attacker;
 mod disks;
 mod loot;
-mod memory;
+pub mod memory;
 mod outages;
 mod rolling;
 mod segments;
