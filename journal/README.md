@@ -910,6 +910,17 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2062](bug-2062-room-and-roster-after-a-pause.md): after a pause, a site told an old room in a quota, and trusts its roster for too long.
 - [Bug 2063](bug-2063-mirror-whose-date-is-held-back.md): a thief could keep a mirror by holding its date back.
 - [Bug 2115](bug-2115-moved-trial.md): a cluster that was moved off loopback stayed a trial.
+- [Bug 2220](bug-2220-undo-frees-a-name.md): `undo` with a registrar's key freed a name that had had no records.
+- [Bug 2221](bug-2221-mirror-of-a-moved-trial.md): a mirror in a cluster that was moved off loopback took itself for a trial.
+- [Bug 2222](bug-2222-undo-trusts-wrong-dates.md): `undo` picked changes by their dates.
+- [Bug 2223](bug-2223-rescue-export-has-an-old-date.md): `rescue export` had the date of the survivor's own seal.
+- [Bug 2224](bug-2224-sync-lag-trusts-wrong-dates.md): a step of the clocks ate the margin of `sync --lag`.
+- [Bug 2225](bug-2225-backup-with-a-past-date.md): a backup from clocks that were behind let the new cluster repeat its updates.
+- [Bug 2226](bug-2226-freeze-refused-after-a-wrong-date.md): a thaw under a wrong date got later freezes refused.
+- [Bug 2227](bug-2227-log-omits-orders-about-glue.md): `log` and `history` omitted orders about the glue of a name without NS records.
+- [Bug 2228](bug-2228-sync-restores-nothing-of-a-held-name.md): `sync` restored nothing of a name that was held after the export.
+- [Bug 2229](bug-2229-voting-keys-outlive-rescue-erase.md): a running survivor kept its voting keys after `rescue erase`.
+- [Bug 2230](bug-2230-registrar-named-dash.md): a registrar called `-` spoiled all backups.
 - [Bug 2116](bug-2116-timekeeper-that-keeps-leaping.md): a timekeeper that kept leaping ended all leases.
 - [Bug 2117](bug-2117-mirror-ages-seals-by-a-raw-clock.md): a mirror that had run for weeks took every seal for an old one.
 - [Bug 2118](bug-2118-parallel-updates-went-one-by-one.md): between near sites, parallel updates went one at a time.

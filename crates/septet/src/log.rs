@@ -64,14 +64,19 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let since_ms = since.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
     let since_ms = since_ms.as_millis() as u64;
     let names = name.as_ref().map(|it| Vec::from_iter(it.iter_suffixes()));
-    let is_wanted = |Dated { time_ms, entry, .. }: &Dated| {
-        *time_ms >= since_ms
+    let volumes = Vec::from_iter(chain.volumes());
+    let archive = septet_client::archive(&cluster);
+    // The dates need not rise, so a date only names the place in the chain from which all is listed.
+    let first = volumes.iter().rev().find(|it| u64::from(it.latest_s) >= since_ms / 1000);
+    let first = first.map_or(u64::MAX, |it| {
+        since.and_then(|_| chain.first_since(it, since_ms, &archive)).unwrap_or(it.changes.start)
+    });
+    let is_wanted = |Dated { number, entry, .. }: &Dated| {
+        *number >= first
             && by.is_none_or(|by| by == entry.by)
             && name.as_ref().is_none_or(|name| concerns(entry, name))
     };
 
-    let volumes = Vec::from_iter(chain.volumes());
-    let archive = septet_client::archive(&cluster);
     let (mut count, mut status, mut previous_s) = (0, ExitCode::SUCCESS, None);
     if !is_current {
         warn_of_later_changes(&proven.claim);
@@ -81,7 +86,7 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let forgotten_s = chain.forgotten_until_s().filter(|it| u64::from(*it) >= since_ms / 1000);
     let mut gap: Option<(Option<u32>, u32)> = forgotten_s.map(|until_s| (None, until_s));
     for volume in volumes.iter().rev() {
-        let has_any = u64::from(volume.latest_s) >= since_ms / 1000;
+        let has_any = volume.changes.end > first || volume == chain.open_volume();
         match has_any.then(|| chain.changes(volume, names.as_deref(), &archive)) {
             Some(None) => gap = Some((gap.map_or(previous_s, |it| it.0), volume.latest_s)),
             changes => {

@@ -60,12 +60,12 @@ pub(crate) enum Obstacle {
     )]
     Line(u32),
     #[error(
-        "it has no NS records. Such a name cannot be held, and only a back end restores one, from an export"
+        "it has no NS records. Such a name cannot be held, and only a back end restores one, with `undo` or from an export"
     )]
     NoServers,
     #[error(
-        "in the export it has no NS records. This key can only put it on hold, so delete or correct \
-         those before it is released"
+        "it had no NS records before. This key can only keep it on hold, so delete or correct \
+         its present ones before it is released"
     )]
     KeepsServers,
     #[error(
@@ -245,7 +245,7 @@ impl Plan {
                 .or((is_backend && was_free).then_some(Obstacle::KeepsOwner));
             let (new, beyond_rules) = match files.owners.is_as_exported() && !is_ds_only {
                 true => sender.within_rules(&old, new, zone.draft.origin()),
-                false => (new, None),
+                false => sender.under_holds(&old, new),
             };
             let rest = rest.or(beyond_rules);
             if old == new && rest.is_none() {

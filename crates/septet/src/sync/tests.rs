@@ -443,3 +443,38 @@ fn a_name_on_the_operators_hold_gets_back_all_but_its_deleted_hosts() {
     let after = it.export().concat();
     assert!(after.contains("ns.bank") && !after.contains("evil"), "{after}");
 }
+
+/// Bug 2228.
+#[test]
+fn a_name_that_was_held_after_the_export_gets_its_records_back() {
+    let mut it = Registry::new(Level::NEWEST, "bank NS ns.bank\nns.bank A 192.0.2.1\nink NS a.\n");
+    let [zone, owners] = it.export();
+    it.script("delete ns.bank~\ndelete bank~ NS\nadd bank~ 60 NS evil.\nadd ink~ 60 NS evil.");
+    let names = vec!["bank.quill.".into(), "ink.quill.".into()];
+    it.order(Action::ForNames { verb: Verb::Hold, names });
+    let found = it.plan_for(BACKEND, &files(&zone, Some(&owners)).unwrap());
+    assert_eq!(it.carry_out(BACKEND, &found), [Ok(()); 2]);
+    let skipped = Vec::from_iter(found.skipped.iter().map(|it| it.1));
+    assert_eq!(skipped, [Obstacle::HostsOnHold, Obstacle::HoldOutranks]);
+    assert!(!it.export().concat().contains("evil"));
+}
+
+/// Bug 2230.
+#[test]
+fn the_names_of_a_registrar_that_is_called_dash_are_read_back() {
+    let mut it = Registry::new(Level::NEWEST, "ink NS a.\npen NS a.\n");
+    for (verb, name) in [(Verb::Lock, "ink.quill."), (Verb::Reserve, "pen.quill.")] {
+        it.order(Action::ForNames { verb, names: vec![name.into()] });
+    }
+    let (mut fetched, mut owners) = (it.fetch(), Vec::new());
+    fetched.registrars.insert(Owner(1), "-".into());
+    fetched.write_owners(&mut owners).unwrap();
+    let ([zone, _], owners) = (it.export(), String::from_utf8(owners).unwrap());
+    let has = |owners: &str, name: &str| {
+        files(&zone, Some(owners)).unwrap().listed(&name.parse().unwrap()) == Some("-")
+    };
+    assert!(has(&owners, "ink.quill.") && has(&owners, "pen.quill."));
+    assert!(has(&(owners.replace(" -.", " -") + "; septet: edited\n"), "ink.quill."));
+    let dash = Registrar { name: "-".into(), sig0_name: "-.".into(), public_key: [0; 32] };
+    assert!(crate::registrar::as_new(dash).is_err());
+}

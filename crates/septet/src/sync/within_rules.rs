@@ -4,7 +4,7 @@
 //! whole repair, and so keep a thief's name servers in the DNS.
 
 use super::{
-    plan::{Obstacle, Sender},
+    plan::{Obstacle, Sender, first_of},
     zone::{Domain, is_glue, sorted},
 };
 use domain::base::iana::Rtype;
@@ -15,10 +15,26 @@ use septet_ledger::{
         limits::{MAX_DS, MAX_GLUE, MAX_NS, MAX_TTL_S},
     },
 };
-use septet_zone::{Name, Record};
+use septet_zone::{Name, Record, marks::Holds};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Sender {
+    /// `wish` with the holds of `old` that this key cannot lift, and without the hosts that those keep out.
+    pub fn under_holds(&self, old: &Domain, wish: Domain) -> (Domain, Option<Obstacle>) {
+        if !old.holds.outrank(self.holder()) || wish.owner.is_empty() {
+            return (wish, None);
+        }
+        let hosts = old.records.iter().filter(|it| is_glue(it));
+        let (hosts, mut new) = (BTreeSet::from_iter(hosts.map(|it| &it.name)), wish.clone());
+        new.records.retain(|it| !is_glue(it) || hosts.contains(&it.name));
+        new.holds = old.holds.iter().filter(|it| *it > self.holder()).fold(new.holds, Holds::with);
+        let rest = first_of([
+            (new.records != wish.records, Obstacle::HostsOnHold),
+            (new.holds != wish.holds, Obstacle::HoldOutranks),
+        ]);
+        (new, rest)
+    }
+
     /// The most of `wish` that an update can make of `old`, and why that is not all.
     pub fn within_rules(
         &self,
@@ -26,6 +42,7 @@ impl Sender {
         wish: Domain,
         origin: &Name,
     ) -> (Domain, Option<Obstacle>) {
+        let (wish, held) = self.under_holds(old, wish);
         let present = BTreeSet::from_iter(old.records.iter().map(key));
         let ttls = BTreeMap::from_iter(old.records.iter().map(|it| ((&it.name, it.rtype), it.ttl)));
         let is_present = |it: &Record| present.contains(&key(it));
@@ -40,13 +57,6 @@ impl Sender {
                 records.retain(|it| it.rtype != rtype || places.next().is_some());
             }
         }
-        let wanted = records.len();
-        if old.holds.outrank(self.holder()) {
-            let hosts = old.records.iter().filter(|it| is_glue(it));
-            let hosts = BTreeSet::from_iter(hosts.map(|it| &it.name));
-            records.retain(|it| !is_glue(it) || hosts.contains(&it.name));
-        }
-        let lacks_hosts = (records.len() < wanted).then_some(Obstacle::HostsOnHold);
         let had = old.records.iter().filter(|it| is_glue(it)).count();
         let has_ns = old.has_ns() || records.iter().any(|it| it.rtype == Rtype::NS);
         let is_provider =
@@ -55,11 +65,24 @@ impl Sender {
             records = with_less_glue(records, MAX_GLUE.max(had));
         }
         let new = Domain { records: sorted(records), ..wish.clone() };
-        if new.has_ns() || !wish.has_ns() {
-            let rest = lacks_hosts.or((new != wish).then_some(Obstacle::BeyondRules));
-            return (new, rest);
+        // Rule: a name that is to stay registered is never freed. From any key but a back end's, an update
+        // that takes its last NS or its last record would do that, or be refused.
+        let is_bare = !new.owner.is_empty() && !new.has_ns();
+        let may_be_bare = self.can_undelegate() && !new.holds.any();
+        let is_freed = new.records.is_empty() && !old.records.is_empty();
+        match is_bare {
+            true if wish.has_ns() => (self.out_of_dns(old, new), Some(Obstacle::NoAllowedServer)),
+            true if !may_be_bare && old.has_ns() => {
+                (self.out_of_dns(old, new), Some(Obstacle::KeepsServers))
+            }
+            true if !may_be_bare && (old.owner.is_empty() || is_freed) => {
+                (old.clone(), Some(Obstacle::NoServers))
+            }
+            _ => {
+                let rest = held.or((new != wish).then_some(Obstacle::BeyondRules));
+                (new, rest)
+            }
         }
-        (self.out_of_dns(old, new), Some(Obstacle::NoAllowedServer))
     }
 
     /// Keeps the name servers of `old`, on hold, and takes all else from `new`. Other names may use the glue.

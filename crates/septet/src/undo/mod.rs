@@ -3,6 +3,7 @@
 //! The chain of changes gives each name's `trail`, and a proof gives the name as it is now. The difference
 //! is sent as `sync` sends it, so each update requires that nothing has touched its name since that chain.
 
+mod start;
 mod trail;
 
 use crate::{
@@ -32,6 +33,7 @@ use septet_ledger::{
     names_proof::{Found, MAX_NAMES},
 };
 use septet_zone::{Claim, Name, Owner};
+use start::Dates;
 use std::{
     collections::BTreeMap,
     path::PathBuf,
@@ -51,14 +53,17 @@ Exit status:
   2  the outcome of an update is unknown
   3  all are taken back but those that others have changed since, which are listed
 
-It is safe to run it again with the same date.")]
+It is safe to run it again with the same date or number.")]
 pub struct Options {
     /// The registrar whose keys have made the changes
     #[arg(long, value_name = "REGISTRAR", value_parser = crate::registrar::parse_name)]
     by: String,
     /// The first of them: a date such as 2027-01-31T12:00:00Z
-    #[arg(long, value_name = "DATE", value_parser = parse_since)]
-    since: SystemTime,
+    #[arg(long, value_name = "DATE", value_parser = parse_since, required_unless_present = "from")]
+    since: Option<SystemTime>,
+    /// The same by its number in `septet log --json`, if the sites' clocks have gone back
+    #[arg(long, value_name = "NUMBER", conflicts_with = "since")]
+    from: Option<u64>,
     /// The cluster's cluster.json
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
@@ -131,8 +136,9 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     let by = proven.registrars.named(&options.by);
     let unknown = format!("no registrar has the name {}", options.by);
     let by = older_sites::told(by, cluster, Level::V9, &unknown)?;
-    let since_ms = options.since.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-    let trails = read_trails(cluster, &proven, by, since_ms)?;
+    let since = options.since.map(|it| it.duration_since(UNIX_EPOCH).unwrap_or_default());
+    let since = (options.from.unwrap_or(u64::MAX), since.map(|it| it.as_millis() as u64));
+    let trails = read_trails(cluster, &proven, by, since)?;
 
     let (mut plan, mut reader, mut progress) =
         (Plan::default(), NameReader::new(cluster), Progress::new());
@@ -219,15 +225,15 @@ fn is_ds_only(cluster: &Cluster, name: &str) -> bool {
 }
 
 /// Rule: it reads every change from the first that may be meant to the last, or fails. One that it
-/// missed could be another's.
+/// missed could be another's. The first has the number `from`, or is the first that is dated at `since_ms` or later.
 fn read_trails(
     cluster: &Cluster,
     proven: &LastChanges,
     by: Owner,
-    since_ms: u64,
+    (mut from, since_ms): (u64, Option<u64>),
 ) -> Result<BTreeMap<Name, Trail>> {
     let (chain, archive) = (&proven.chain, septet_client::archive(cluster));
-    let is_recent = |time_s: u32| u64::from(time_s) >= since_ms / 1000;
+    let is_recent = |time_s: u32| since_ms.is_some_and(|it| u64::from(time_s) >= it / 1000);
     if let Some(until_s) = chain.forgotten_until_s().filter(|it| is_recent(*it)) {
         bail!("the changes until {} are forgotten: give a later --since", date(until_s.into()));
     }
@@ -239,7 +245,13 @@ fn read_trails(
     };
     let oldest = volumes.last().expect("one is open");
     let begins_late = proven.has_earlier_life || oldest.changes.start > 0;
-    if begins_late
+    let numbers = oldest.changes.start..proven.stamp().changes;
+    ensure!(
+        since_ms.is_some() || numbers.contains(&from),
+        "the history has no change {from}: see `septet log --json`"
+    );
+    if let Some(since_ms) = since_ms
+        && begins_late
         && chain.forgotten_until_s().is_none()
         && (oldest.changes.is_empty() || is_recent(oldest.latest_s))
     {
@@ -252,10 +264,31 @@ fn read_trails(
             date(first_s)
         );
     }
-    let mut scanners = BTreeMap::new();
-    for volume in volumes.iter().rev().skip_while(|it| !is_recent(it.latest_s)) {
+    let is_needed = |it: &Volume| it.changes.end > from || is_recent(it.latest_s);
+    let mut count = volumes.iter().rposition(is_needed).unwrap_or(0) + 1;
+    let dates_after = |count: usize| {
+        Dates::after(
+            volumes[count..].iter().map(|it| 1000 * u64::from(it.latest_s)).max().unwrap_or(0),
+        )
+    };
+    // Clocks that are behind there may have been so in the volume before.
+    while since_ms.is_some()
+        && count < volumes.len()
+        && read(&volumes[count - 1])?
+            .first()
+            .is_some_and(|it| dates_after(count).is_behind(it.time_ms))
+    {
+        count += 1;
+    }
+    let (mut scanners, mut dates) = (BTreeMap::new(), dates_after(count));
+    for volume in volumes[..count].iter().rev() {
         for Dated { number, time_ms, entry, .. } in read(volume)? {
-            if entry.by == Author::Registrar(by) && time_ms >= since_ms {
+            let is_own = entry.by == Author::Registrar(by);
+            dates.note(time_ms, is_own.then_some(number));
+            if since_ms.is_some_and(|it| time_ms >= it) {
+                from = from.min(number);
+            }
+            if is_own && number >= from {
                 trails.entry(entry.name.clone()).or_default().note_own(&entry, number);
                 continue;
             }
@@ -276,6 +309,15 @@ fn read_trails(
                 }
             }
         }
+    }
+    if let Some(numbers) = since_ms.and_then(|it| dates.in_doubt(it)) {
+        bail!(
+            "the sites' clocks have gone back, so --since does not tell whether this registrar's \
+             changes from number {} to {} are meant. Find the first that is in `septet log --json`, \
+             and give its number as --from",
+            numbers.start(),
+            numbers.end()
+        );
     }
     Ok(trails)
 }

@@ -177,7 +177,7 @@ impl Trail {
     }
 }
 
-/// Whether it is an order for a host of a name without NS records. The chain has that under the host.
+/// Whether it is an order for a host of a name without NS records. Level 9 has noted that under the host.
 pub(super) fn is_of_lone_host(Entry { before, after, .. }: &Entry) -> bool {
     let mut records = before.records.iter().chain(&after.records).peekable();
     before.owner.or(after.owner).is_none() && records.peek().is_some() && records.all(is_glue)

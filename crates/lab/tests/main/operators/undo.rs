@@ -257,3 +257,33 @@ fn known_bug_2027_a_deleted_name_whose_only_server_is_no_host_name_stays_deleted
     shell.fail(&nth_step(RUNBOOK, "undo", 1), "skipped odd.quill.: no update may give it");
     assert_eq!(shown(&shell, "odd", "state"), "unregistered");
 }
+
+/// Bug 2220.
+#[test]
+fn a_registrars_own_key_frees_no_name_that_had_no_servers() {
+    let (cluster, shell) = scene("bare.quill. 60 NS old.\nhost.quill. 60 NS old.\n");
+    let glue = "update add ns.host.quill. 60 A 192.0.2.1";
+    let bare =
+        |it| format!("update delete {it}.quill. NS\nupdate add {it}.quill. 60 TXT undelegated\n");
+    cluster.save("r3", &format!("{}{}{glue}", bare("bare"), bare("host")));
+    cluster.save("r1", &(redirect("bare", "evil") + &redirect("host", "evil")));
+    let shell = shell.with("REGISTRAR", "r1");
+
+    let own = shell.with("BACKEND", cluster.key_file("r1").display());
+    let log = own.succeed("log --cluster cluster.json --by r1 --json");
+    let first: Value = serde_json::from_str(log.lines().next().unwrap()).unwrap();
+    let from = format!("--from {}", first["number"]);
+    for step in [0, 1, 1] {
+        let (code, printed) =
+            own.run(&nth_step(RUNBOOK, "undo", step).replace("--since $TIME", &from));
+        assert!(code == Some(1) && printed.contains("2 skipped"), "{printed}");
+    }
+    let all = |field| ["bare", "host"].map(|it| shown(&shell, it, field));
+    assert_eq!(
+        (all("owner"), all("state")),
+        ([json!("r1"), json!("r1")], [json!("held"), json!("held")])
+    );
+    shell.succeed(&nth_step(RUNBOOK, "undo", 1));
+    assert_eq!(all("records"), [json!([]), json!(["ns.host.quill. 60 A 192.0.2.1"])]);
+    assert_eq!(all("owner"), [json!("r1"), json!("r1")]);
+}
