@@ -3,7 +3,7 @@
 //! Each run has only some kinds of fault, so that one kind can strike again and again without
 //! the others getting in its way.
 
-use super::{disk_faults::DiskFault, faults::Fault, planted::Bug};
+use super::{disk_faults::DiskFault, far, faults::Fault, planted::Bug};
 use crate::{
     clock::Clock,
     zone::{Dice, dice},
@@ -34,6 +34,9 @@ const CLOCK: &str = "SEPTET_SIM_CLOCK";
 
 /// Half of all seeds have what real sites have by default. No other draw depends on this one.
 pub fn draw_clock(seed: u64) -> Clock {
+    if far::SEEDS.contains(&seed) {
+        return far::draw_clock(seed);
+    }
     if dice(seed, b'P', 0).random() { Clock::Peers } else { Clock::Shared }
 }
 
