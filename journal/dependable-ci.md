@@ -24,7 +24,7 @@ The tests of attacks on real processes already waited for deeds that only a lead
 ## Seeds that had failed
 
 Of the three of bug H35, 982001183 with mirrors passes now, and is a fixed seed. Nothing was mended for it, so it may only have drifted.
-The other two still fail, and each has a test named `known_bug_h35_...`:
+The other two still fail, and each has a test named `known_bug_h35_...`. [Their causes](bug-h35-long-waits-after-faults.md) were traced later:
 
 - With 983000986, updates wait 7 s after a long outage. Disks had failed at three of four sites, whose replicas come back one after another.
 - With 983000891, an update waits 10 s beside a sound quorum. All clocks had been 26 hours behind for half a second, and one of four sites plays `false-time`. The honest chair draws complaints every 5 s.

@@ -278,6 +278,14 @@ impl Timing {
         self.delays.round_trip(me, chair) + gap + self.slack / 2
     }
 
+    /// [`Self::exchange`] and [`Self::retry`] for what concerns only these two sites. Neither is shorter than under the default table,
+    /// unless this table is.
+    pub fn exchange_and_retry(&self, me: Site, peer: Site) -> [Duration; 2] {
+        let delay = self.delays.one_way(me, peer).max(Delays::default().longest());
+        let nearer = self.delay.saturating_sub(delay);
+        [self.exchange - 8 * nearer, self.retry - 3 * nearer]
+    }
+
     /// How long a live peer can seem silent: from one renewal of leases to the next, and a round
     /// trip more if TCP has to send a packet again.
     pub fn longest_silence(&self, me: Site, peer: Site) -> Duration {
@@ -357,6 +365,20 @@ mod tests {
             timings.map(|it| [it.fences_early(), it.releases_early()]),
             [[true, true], [true, false]]
         );
+    }
+
+    #[test]
+    fn two_sites_wait_for_each_other_by_their_own_distance_and_at_least_as_by_default() {
+        let map = include_str!("../../../deploy/world.csv").parse().unwrap();
+        let times_ms = |delays, me, peer| {
+            let timing = Timing::new(&Settings { delays, ..Settings::default() });
+            timing.exchange_and_retry(me, peer).map(|it| it.as_millis())
+        };
+        assert_eq!(
+            [(6, 7), (1, 6), (3, 4)].map(|(a, b)| times_ms(map, a, b)),
+            [[1_512, 542], [944, 329], [400, 125]]
+        );
+        assert_eq!(times_ms(Delays::uniform(Duration::ZERO), 1, 2), [200, 50]);
     }
 
     #[test]

@@ -85,8 +85,8 @@ pub async fn survey<E: Runtime>(
     limit: Duration,
 ) -> Vec<Offer<E>> {
     // With f + 1 answers one is honest.
-    survey_until(ctx, transfers, limit, |offers| offers.len() > transfers.node.cluster.faults())
-        .await
+    let enough = |offers: &[Offer<E>]| offers.len() > transfers.node.cluster.faults();
+    survey_until(ctx, transfers, limit, enough).await
 }
 
 /// Asks both ports of each site at once. Slower peers get little more time once it has `enough`.
@@ -95,6 +95,17 @@ async fn survey_until<E: Runtime>(
     transfers: &Arc<Transfers>,
     limit: Duration,
     enough: impl Fn(&[Offer<E>]) -> bool,
+) -> Vec<Offer<E>> {
+    let patience = |offers: &[Offer<E>]| enough(offers).then_some(transfers.node.timing.retry);
+    survey_with(ctx, transfers, limit, patience).await
+}
+
+/// The same, where `patience` says how much more time they get after the offers so far.
+async fn survey_with<E: Runtime>(
+    ctx: &E,
+    transfers: &Arc<Transfers>,
+    limit: Duration,
+    patience: impl Fn(&[Offer<E>]) -> Option<Duration>,
 ) -> Vec<Offer<E>> {
     let ports = |site| {
         [Source::new, Source::on_other_port]
@@ -118,8 +129,8 @@ async fn survey_until<E: Runtime>(
             .sort_by_key(|(source, it)| (Reverse(it.seal.claim.height), source.is_on_other_port()));
         let mut sites = BTreeSet::new();
         offers.retain(|(source, _)| sites.insert(source.site));
-        if enough(&offers) {
-            deadline = deadline.min(ctx.current() + transfers.node.timing.retry);
+        if let Some(patience) = patience(&offers) {
+            deadline = deadline.min(ctx.current() + patience);
         }
     }
 }
@@ -219,9 +230,15 @@ impl Fetcher {
                 }
             }
         };
+        // There may be fewer holders than that. So a silent peer is waited for only as long as the failures so far call for.
+        let doublings = self.turns.values().sum::<u32>().min(MAX_DOUBLINGS);
+        let patience = |offers: &[Offer<E>]| match enough(offers) {
+            true => Some(transfers.node.timing.retry),
+            false => (newer(offers) > 0).then(|| transfers.node.timing.exchange * (2 << doublings)),
+        };
         let mut offers = select! {
             // Nothing else can help now, so this waits even for a network far slower than its setting.
-            offers = survey_until(ctx, transfers, part_limit(transfers), enough) => offers,
+            offers = survey_with(ctx, transfers, part_limit(transfers), patience) => offers,
             offers = ask_again => offers,
         };
         loop {

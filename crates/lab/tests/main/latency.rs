@@ -125,6 +125,19 @@ fn a_chair_whose_link_is_cut_beside_two_dead_sites_keeps_the_two_seconds_and_ref
     assert!(figures.saved_max_ms <= 2_000, "{figures:?}");
 }
 
+/// Bug H34. Each waits for the silent site before it votes, so they begin one by one, and have each missed other messages.
+#[test]
+fn far_sites_that_restart_together_beside_a_silent_one_keep_the_two_seconds() {
+    let map = include_str!("../../../../deploy/world.csv").parse().unwrap();
+    for restarted in [&["1@1", "4@1"][..], &["1@1", "2@1", "4@1", "5@1", "6@1", "7@1"]] {
+        let (kill, back_after) = (strikes(restarted), Some(Duration::from_millis(100)));
+        let trial = Trial { kill, back_after, updates: 20, seconds: 3, ..Trial::default() };
+        let sim::Outcome { violation, figures, .. } =
+            sim::measure(1, map, trial, "3=silent".parse().unwrap());
+        assert_eq!((violation, figures.unsaved), (None, 0), "{restarted:?}");
+    }
+}
+
 /// They are heard and cannot propose. A few lost packets stand for a busy machine, and lengthen the deadlines.
 #[test]
 fn a_chair_and_its_deputy_that_return_at_once_with_old_disks_keep_the_two_seconds() {

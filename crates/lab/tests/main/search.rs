@@ -55,14 +55,15 @@ fn known_bug_54_the_worst_plans_break_the_two_seconds_between_continents() {
     }
 }
 
-/// About one seed in nine shows it, and which ones changes with every schedule. The first ends the test.
+/// Sydney restarts beside two silent sites, and gives São Paulo 1.5 s to say what it remembers.
 #[test]
 #[should_panic(expected = "an update is late")]
-fn known_bug_h34_random_faults_keep_the_two_seconds_between_continents() {
+fn known_bug_h34_a_far_site_that_restarts_beside_a_silent_one_votes_in_time() {
     let map = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/world.csv");
-    for seed in 982_000_009..982_000_200 {
-        let (have_held, output) =
-            sim(&format!("--seed {seed} --clock timekeeper"), ["--delays", map]);
+    let scene = "--measure --clock timekeeper --updates 20 --seconds 3 \
+                 --hostile 3=silent --hostile 7=silent --kill 6@1 --back-after 0.1";
+    for seed in 1..=8 {
+        let (have_held, output) = sim(&format!("--seed {seed} {scene}"), ["--delays", map]);
         assert!(
             !output.contains("P5 is broken: an update has waited"),
             "an update is late: {output}"

@@ -8,6 +8,9 @@
 //!
 //! When loss begins, the first deadline comes before that. So heartbeats say which of their senders' links have
 //! stalled, and it also counts what the leader and any f other sites cannot all have caused.
+//!
+//! **Rule:** stalls count only while they go on. Pauses, short cuts and slow routes stall links too, but then end. Between
+//! continents one such stall, taken thrice, would use up an update's 2 s.
 
 use crate::{Timing, leases::RecentStalls};
 use septet_ledger::Site;
@@ -18,6 +21,8 @@ use std::{
 };
 
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
+/// Loss that matters to a deadline stalls several links of the cluster in this time.
+const RECENT_FOR: Duration = Duration::from_millis(1_500);
 /// A link counts with the length that so many of its stalls have reached.
 const REPEATED: usize = 2;
 const UNIT: Duration = Duration::from_millis(8);
@@ -27,6 +32,8 @@ pub struct Jitter {
     links: BTreeMap<Site, Link>,
     /// How long a stall lasts.
     pub stall: Duration,
+    /// The same, as far as the links to this replica still show it.
+    pub present_stall: Duration,
 }
 
 #[derive(Default)]
@@ -51,7 +58,14 @@ impl Jitter {
                 nth_greatest(link.stalls.iter().map(|(_, length)| *length), REPEATED)
             });
             self.stall = nth_greatest(repeated, faults + 1);
+            let recent = self.links.values().map(|link| link.longest(timing, now)).max();
+            self.present_stall = self.stall.min(recent.unwrap_or_default());
         }
+    }
+
+    /// `site` has been silent until now because it was restarted.
+    pub fn excuse_gap(&mut self, site: Site, now: Duration) {
+        self.links.get_mut(&site).into_iter().for_each(|link| link.heard_at = now);
     }
 
     /// `site` says that its links have had these stalls.
@@ -78,33 +92,38 @@ impl Jitter {
     ) -> Duration {
         let others = self.links.iter().filter(|(site, _)| **site != leader);
         let own = nth_greatest(others.map(|(_, link)| link.longest(timing, now)), faults + 1);
-        let heard = self.links.iter().filter(|(_, link)| now < link.heard_at + REMEMBERED_FOR);
+        let heard = self.links.iter().filter(|(_, link)| now < link.heard_at + RECENT_FOR);
         let reports = heard.map(|(site, link)| (*site, link.report));
         let reports = reports.chain([(me, self.report(timing, now))]);
-        own.max(widespread(reports, faults, leader)).max(self.stall)
+        let stalled = stalled_links(reports, leader);
+        let longest = stalled.iter().map(|(_, stall)| UNIT * (u32::from(*stall) + 1)).max();
+        own.max(widespread(&stalled, faults)).max(self.stall.min(longest.unwrap_or_default()))
     }
 }
 
 impl Link {
-    /// A stall counts even before it ends.
+    /// Of the recent ones. A stall counts even before it ends.
     fn longest(&self, timing: &Timing, now: Duration) -> Duration {
-        let ended = self.stalls.iter().filter(|(at, _)| now < *at + REMEMBERED_FOR);
+        let ended = self.stalls.iter().filter(|(at, _)| now < *at + RECENT_FOR);
         let present = Some(now.saturating_sub(self.heard_at)).filter(|it| is_stall(*it, timing));
         ended.map(|it| it.1).chain(present).max().unwrap_or_default()
     }
 }
 
-/// The longest stall that is left, whichever links of `leader` and of f other sites are disregarded.
-fn widespread(
+/// The links that do not end at `leader`, and have stalled. Each has a bit for each of its ends, and its stall in units.
+fn stalled_links(
     reports: impl Iterator<Item = (Site, RecentStalls)>,
-    faults: usize,
     leader: Site,
-) -> Duration {
+) -> Vec<(u32, u8)> {
     let bit = |site: Site| 1_u32 << (site - 1);
     let links = reports.flat_map(|(to, report)| {
         (1..).zip(report.0).map(move |(from, stall)| (bit(from) | bit(to), stall))
     });
-    let stalled = Vec::from_iter(links.filter(|(ends, it)| *it > 0 && ends & bit(leader) == 0));
+    links.filter(|(ends, it)| *it > 0 && ends & bit(leader) == 0).collect()
+}
+
+/// The longest stall that is left, whichever f sites' links are disregarded.
+fn widespread(stalled: &[(u32, u8)], faults: usize) -> Duration {
     if stalled.len() <= faults {
         return Duration::ZERO;
     }

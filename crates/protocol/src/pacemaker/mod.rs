@@ -10,19 +10,21 @@
 //! | `Silent` | The leader's link is silent |
 //! | `Starting` | The leader says that it cannot vote yet |
 //! | `AlreadyQuit` | It had quit this leader as the last epoch ended (`quits`) |
-//! | `Others` | f + 1 sites have quit, so nothing more can be finalized |
+//! | `Others` | f + 1 sites have quit, or the leader has and a quorum needs its vote. Nothing more can be finalized |
 //! | `Complaints` | f + 1 sites find that the leader drags, or leaves something out |
 //! | `OutOfMemory` | It cannot take the leader's updates |
+//! | `BlockLost` | It leads, and has lost an open block of its own with the power |
 //!
 //! A quit is not final. If the others go on and the reason passes, so does this replica.
 //!
 //! A deadline is what an honest leader can need by the table of delays (`term`), and an extension: the
 //! `backoff`, the `jitter` of lossy links, longer routes, slow `flushes`, or a grace period while f other sites are silent (`detector`).
-//! A heavy [`Workload`] adds to that.
+//! A heavy [`Workload`] adds to that, and no deadline runs while a quorum is still starting (`hold`).
 
 mod backoff;
 mod detector;
 mod flushes;
+mod hold;
 mod jitter;
 pub mod limits;
 mod quits;
@@ -68,6 +70,8 @@ pub enum Event {
         /// The view of the block's parent.
         parent: u64,
     },
+    /// This replica has proposed the view's block before a loss of power, and no longer has it.
+    BlockLost,
     /// This replica waits for a cause that a longer deadline would not cure.
     Blocked(Obstacle),
     /// A site has voted for the block, or to nullify the view. An own vote counts once it is on disk.
@@ -142,12 +146,14 @@ pub enum Reason {
     Starting,
     /// It had quit this leader as the last epoch ended.
     AlreadyQuit,
-    /// f + 1 sites have quit.
+    /// f + 1 sites have quit, or the leader has and no vote is to spare.
     Others,
     /// f + 1 sites complain of the leader.
     Complaints,
     /// This replica cannot take the leader's updates, and tells the leaders so by not waiting.
     OutOfMemory,
+    /// This replica leads, and cannot go on from a block that it has lost.
+    BlockLost,
     /// The deputy has had its one view.
     ViewUsed,
 }
@@ -267,6 +273,11 @@ impl Pacemaker {
         self.jitter.note(site, &self.timing, faults_of(self.sites), now);
     }
 
+    /// The heartbeat that is noted next is of a process that has just started. No link is to blame for the gap before it.
+    pub fn note_restart(&mut self, site: Site, now: Duration) {
+        self.jitter.excuse_gap(site, now);
+    }
+
     /// Its last heartbeat has said so of the links to `site`.
     pub fn note_stalls(&mut self, site: Site, stalls: RecentStalls) {
         self.jitter.note_report(site, stalls);
@@ -340,6 +351,7 @@ impl Pacemaker {
             {
                 term.refuses = Some(view)
             }
+            (Event::BlockLost, Some(term)) => term.lost = term.lost.max(view),
             (Event::Blocked(Obstacle::DatesDiffer), _) => {
                 self.backoff.limit(MAX_OVERRUN_IF_DATES_DIFFER)
             }
@@ -398,7 +410,13 @@ impl Pacemaker {
         };
         let is_starting = |site| readings.starting.contains(&site);
         let is_away = |site| is_silent(site, Duration::ZERO) || is_starting(site);
-        let quitters = term.quitters(*view, *finalized);
+        let has_quit = |site| term.is_quit_by(site, *view, *finalized);
+        let count = |is_one: &dyn Fn(Site) -> bool| {
+            (1..=self.sites as Site).filter(|site| is_one(*site)).count()
+        };
+        let quitters = count(&has_quit);
+        let has_resigned =
+            has_quit(term.leader) && count(&|it| has_quit(it) || is_away(it)) > faults;
         let extension = [
             backoff.min(term.backoff),
             self.grace(term.leader, quitters, is_away, now),
@@ -419,7 +437,14 @@ impl Pacemaker {
                 * u32::from(term.role == Role::Chair),
         ];
         let extension = extension.into_iter().max().unwrap_or_default();
+        let awaits_starters = !readings.is_founding
+            && count(&is_away) > faults
+            && count(&|site| is_silent(site, Duration::ZERO)) <= faults;
+        let hold = term.hold.after(awaits_starters, &self.timing, now);
+        let is_held = hold.lasts_at(now);
         let due_at = term.due(&self.timing, readings.owed_for.map(|it| now.saturating_sub(it)));
+        let due_at = due_at
+            .max(hold.earliest_due(&self.timing, term.hops.to_leader + term.hops.to_finalize));
         // No load makes a leader silent, and a deputy's one block is small in a crowd.
         let is_excused = readings.load.is_moving || now < term.entered_at + WARMING_UP;
         let load = readings.load.allowance * u32::from(is_excused && term.role == Role::Chair);
@@ -427,10 +452,15 @@ impl Pacemaker {
         let reason = match () {
             _ if quit_at <= now => Some(Reason::Late),
             _ if views.already_quit.contains(&term.leader) => Some(Reason::AlreadyQuit),
-            _ if quitters > faults => Some(Reason::Others),
+            _ if quitters > faults || (has_resigned && term.leader != self.me) => {
+                Some(Reason::Others)
+            }
+            _ if term.lost > *finalized => Some(Reason::BlockLost),
             _ if readings.complaints > faults => Some(Reason::Complaints),
             _ if term.refuses.is_some_and(|it| it > *finalized) => Some(Reason::OutOfMemory),
-            _ if is_starting(term.leader) && !readings.is_founding => Some(Reason::Starting),
+            _ if is_starting(term.leader) && !readings.is_founding && !is_held => {
+                Some(Reason::Starting)
+            }
             _ => is_silent(term.leader, extension.min(MAX_EXTRA_SILENCE)).then_some(Reason::Silent),
         };
         self.load = load;
@@ -438,7 +468,7 @@ impl Pacemaker {
             if reason.is_some() {
                 quits.note(term.leader, *view, *finalized);
             }
-            term.due_at = Some(due_at);
+            (term.due_at, term.hold) = (Some(due_at), hold);
             term.has_quit |= reason.is_some();
         }
         let ask_again_at = quit_at.min(now + self.timing.pace);
@@ -474,7 +504,7 @@ impl Pacemaker {
     ///
     /// A lost packet costs round trips. So a stall that is short for this table, or far too long, shows busy cores instead.
     pub fn gap_for_loss(&self) -> Duration {
-        let (Timing { delay, renewal, .. }, stall) = (self.timing, self.jitter.stall);
+        let (Timing { delay, renewal, .. }, stall) = (self.timing, self.jitter.present_stall);
         if stall < delay + renewal { Duration::ZERO } else { (stall / 2).min(3 * delay) }
     }
 
@@ -542,6 +572,7 @@ impl Pacemaker {
             self.backoff.relax(since, is_on_time, &self.timing);
             term.open = term.open.split_off(&view.saturating_add(1));
             (term.finalized_at, term.has_quit, term.is_refused) = (Some(now), false, false);
+            term.hold.note_finalization();
         }
         self.leave(round, view.saturating_add(1), now);
     }

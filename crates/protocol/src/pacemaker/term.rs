@@ -1,5 +1,6 @@
 //! What a replica knows of the term that it is in, and the deadlines that follow.
 
+use super::hold::Hold;
 use crate::Timing;
 use septet_ledger::{Schedule, Site};
 use std::{collections::BTreeMap, time::Duration};
@@ -33,10 +34,13 @@ pub struct Term {
     pub backoff: Duration,
     /// The next deadline without any extension, when a verdict was last asked for.
     pub due_at: Option<Duration>,
+    pub hold: Hold,
     /// This replica has quit it since the last finalization.
     pub has_quit: bool,
     /// This replica has no memory for the updates of the block in this view.
     pub refuses: Option<u64>,
+    /// The latest view whose block this replica has proposed and lost, or zero.
+    pub lost: u64,
     /// A site has voted to nullify before its time, which is how it refuses them.
     pub is_refused: bool,
     /// What this replica leaves between its own blocks, because they have been notarized late.
@@ -95,8 +99,10 @@ impl Term {
             nullified: BTreeMap::new(),
             backoff,
             due_at: None,
+            hold: Hold::default(),
             has_quit: false,
             refuses: None,
+            lost: 0,
             is_refused: false,
             congestion: backoff,
             paced_until: Duration::ZERO,
@@ -133,16 +139,15 @@ impl Term {
             }
     }
 
-    /// How many sites have voted to nullify, and cannot vote to finalize in `view` any more.
+    /// Whether `site` has voted to nullify, and cannot vote to finalize in `view` any more.
     ///
     /// Simplex withholds a site's votes to finalize until a view at or after its nullify vote is final.
     /// The second view of a deputy's term is always nullified, which does not bear on the first.
-    pub fn quitters(&self, view: u64, finalized: u64) -> usize {
-        let counts = |nullified: &&u64| match self.role {
-            Role::Chair => **nullified > finalized,
-            Role::Deputy | Role::Turn => **nullified == view,
-        };
-        self.nullified.values().filter(counts).count()
+    pub fn is_quit_by(&self, site: Site, view: u64, finalized: u64) -> bool {
+        self.nullified.get(&site).is_some_and(|nullified| match self.role {
+            Role::Chair => *nullified > finalized,
+            Role::Deputy | Role::Turn => *nullified == view,
+        })
     }
 
     /// When the blocks from `view` on are late for their notarization, seen from their leader.

@@ -237,6 +237,51 @@ fn nobody_waits_for_a_leader_that_cannot_vote_yet_and_two_such_voters_give_it_a_
     assert_eq!([beside(&[7]), beside(&[5]), beside(&[5, 6])], [0, CHAIR_MS, CHAIR_MS + 400]);
 }
 
+/// The chair is site 7, and site 2 is down.
+#[test]
+fn no_deadline_runs_while_a_quorum_is_starting() {
+    let started_after = |sites: &[Site], length_ms| {
+        let mut replica = Replica::new();
+        replica.silence(&[2], ms(9_000));
+        replica.starting = sites.into();
+        assert_eq!(replica.wait(ms(length_ms)), None);
+        replica
+    };
+    let mut replica = started_after(&[5, 7], 500);
+    replica.starting.clear();
+    assert_eq!(replica.wait_ms(), 25 + CHAIR_MS);
+    let mut replica = started_after(&[5, 7], 500);
+    replica.starting = vec![7];
+    assert_eq!(replica.reason(), Some(Reason::Starting), "a quorum does without it");
+    assert_eq!(started_after(&[5, 7], 500).wait_ms(), 25, "they never start");
+
+    let mut replica = started_after(&[5, 6], 1);
+    [1, 2].into_iter().for_each(|view| replica.accept(view));
+    assert_eq!(replica.wait(ms(499)), None);
+    replica.starting.clear();
+    replica.step(1, Event::Finalized);
+    assert_eq!(replica.wait(ms(100)), None, "the second block has waited for them too");
+}
+
+#[test]
+fn a_chair_that_has_lost_its_block_quits_and_is_followed_if_its_vote_is_needed() {
+    let mut replica = Replica::new();
+    replica.step(start(5), Event::Nullified);
+    replica.step(start(6) + 1, Event::BlockLost);
+    assert_eq!(replica.reason(), Some(Reason::BlockLost));
+    replica.step(start(6) + 1, Event::Finalized);
+    assert_eq!(replica.reason(), None);
+
+    let reason_beside = |(silent, quitter): (&[Site], Site)| {
+        let mut replica = Replica::new();
+        replica.silence(silent, ms(9_000));
+        replica.nullify(&[quitter], 1);
+        replica.reason()
+    };
+    let scenes: [(&[Site], Site); 3] = [(&[2, 3], 7), (&[2], 7), (&[2, 3], 6)];
+    assert_eq!(scenes.map(reason_beside), [Some(Reason::Others), None, None]);
+}
+
 #[test]
 fn routes_that_have_outgrown_the_table_lengthen_a_deadline() {
     assert_eq!(wait_ms(0, |it| it.pacemaker.note_stretch(ms(270))), CHAIR_MS + 540);
@@ -336,6 +381,31 @@ fn only_stalls_that_three_links_repeat_or_three_beside_the_leaders_have_shown_le
     assert_eq!([wait_after(&[6, 7], 9, 0), wait_after(&[3, 4, 5], 1, 0)], [0, 0]);
     assert_eq!(wait_after(&[2, 3, 4], 3, 10_000), 0);
     assert_eq!([0, 10_000].map(|quiet_ms| wait_after(&[2, 3, 4], 1, quiet_ms)), [3 * 100, 0]);
+}
+
+/// Three links stall twice for 200 ms, and then the chair stops.
+#[test]
+fn stalls_lengthen_no_deadline_once_they_have_ended_or_if_they_were_restarts() {
+    let added_ms = |quiet_ms: u64, are_restarts: bool| {
+        let mut replica = Replica::new();
+        for tick in 0..=(1_000 + quiet_ms) / 50 {
+            replica.now = ms(50 * tick);
+            for site in 2..=7 {
+                let is_struck = site <= 4 && (1..=20).contains(&tick);
+                if is_struck && tick % 10 == 0 && are_restarts {
+                    replica.pacemaker.note_restart(site, replica.now);
+                }
+                if !(is_struck && tick % 10 >= 7) {
+                    replica.pacemaker.note_heartbeat(site, replica.now);
+                }
+            }
+        }
+        replica.step(start(1), Event::Nullified);
+        replica.is_heard = true;
+        (replica.pacemaker.gap_for_loss().as_millis(), replica.wait_ms() - CHAIR_MS)
+    };
+    assert_eq!(added_ms(0, false), (75, 3 * 200));
+    assert_eq!([added_ms(2_000, false), added_ms(0, true)], [(0, 0); 2]);
 }
 
 /// The chair is site 7.

@@ -7,6 +7,7 @@ use super::{
     outline,
     punctuality::Punctuality,
     resend::OpenVotes,
+    stragglers::Stragglers,
     timer::ViewTimer,
     votes::Votes,
 };
@@ -22,7 +23,7 @@ use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan,
-        types::{Activity, Attributable, Context, Vote},
+        types::{Activity, Attributable, Certificate, Context, Vote},
     },
     types::{Participant, Round},
 };
@@ -77,6 +78,7 @@ struct Inner<E> {
     window: Mutex<Window>,
     open_votes: Arc<OpenVotes>,
     copies: Arc<Copies>,
+    stragglers: Arc<Stragglers>,
 }
 
 impl<E> Clone for Voter<E> {
@@ -114,11 +116,16 @@ impl<E: Runtime> Voter<E> {
             window: Mutex::default(),
             open_votes: open_votes.clone(),
             copies: Arc::default(),
+            stragglers: Arc::default(),
         }))
     }
 
     pub fn copies(&self) -> Arc<Copies> {
         self.0.copies.clone()
+    }
+
+    pub fn stragglers(&self) -> Arc<Stragglers> {
+        self.0.stragglers.clone()
     }
 
     /// Works on an answer for as long as Simplex wants it.
@@ -593,12 +600,19 @@ impl<E: Runtime> Reporter for Voter<E> {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Inner { blocks, timer, votes, open_votes, copies, .. } = &*self.0;
+        let Inner { blocks, timer, votes, open_votes, copies, stragglers, .. } = &*self.0;
         match activity {
             Activity::Notarize(vote) => {
                 votes.lock().note(vote.view().get(), vote.signer(), vote.proposal.payload.0);
                 timer.note_vote(vote.signer(), vote.view().get(), false);
                 if self.0.is_own(vote.signer()) {
+                    // A block is flushed only once it is notarized, so a vote from the journal may lack it.
+                    let view = vote.view().get();
+                    if self.0.leaders.of(view).site == self.0.node.site
+                        && blocks.get(&vote.proposal.payload.0).is_none()
+                    {
+                        timer.step(view, Event::BlockLost);
+                    }
                     open_votes.note(Vote::Notarize(vote));
                 }
             }
@@ -608,6 +622,7 @@ impl<E: Runtime> Reporter for Voter<E> {
                 if self.0.is_own(vote.signer()) {
                     self.0.gate.note_given_up(turn(vote.round));
                     self.0.note_failure(vote.round);
+                    stragglers.note_nullify(vote);
                 }
             }
             Activity::Finalize(vote) if self.0.is_own(vote.signer()) => {
@@ -624,10 +639,12 @@ impl<E: Runtime> Reporter for Voter<E> {
                     self.0.mempool.note_finalized(held.block.height, jitter);
                 }
                 timer.step(round.view().get(), Event::Finalized);
+                stragglers.note_certificate(Certificate::Finalization(finalization.clone()));
                 self.0.finalizations.note(finalization);
             }
             Activity::Notarization(votes) => {
                 copies.note(votes.proposal.round, Kind::Notarization);
+                stragglers.note_certificate(Certificate::Notarization(votes.clone()));
                 self.0.finalizations.note_notarization(votes);
             }
             Activity::Certification(votes) => timer.step(votes.view().get(), Event::Certified),
@@ -638,6 +655,7 @@ impl<E: Runtime> Reporter for Voter<E> {
                 if self.0.awaited_seal(votes.round()).is_some() {
                     timer.step(votes.view().get(), Event::Blocked(Obstacle::SignersBehind));
                 }
+                stragglers.note_certificate(Certificate::Nullification(votes));
             }
             _ => {}
         }

@@ -4,7 +4,7 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use septet_follower::{
     Node,
-    runtime::{Runtime, steady},
+    runtime::{Reader, Runtime, Writer, steady},
     store,
 };
 use septet_ledger::Site;
@@ -27,6 +27,8 @@ use std::{
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer that has sent no heartbeat for so long is judged by its silence alone.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+/// A peer that begins to vote is sent much, so a hostile one cannot claim that more often.
+const MIN_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
 /// The publisher reports heartbeats to it, and each epoch's [timer](super::timer) the views.
 pub struct PeerHealth {
@@ -35,13 +37,16 @@ pub struct PeerHealth {
     is_starting: AtomicBool,
     /// When each peer last said that it is starting, if it still does.
     starting: Mutex<BTreeMap<Identity, Duration>>,
+    /// How often each site has stopped saying so, and when that was last counted.
+    starts: Writer<BTreeMap<Site, u64>>,
+    started_at: Mutex<BTreeMap<Site, Duration>>,
 }
 
 impl PeerHealth {
     pub fn new(node: Arc<Node>) -> Self {
         let pacemaker = Pacemaker::new(node.site, node.cluster.genesis.sites.len(), *node.timing);
-        let (is_starting, starting) = (true.into(), Mutex::default());
-        Self { node, pacemaker: Mutex::new(pacemaker), is_starting, starting }
+        let (is_starting, (starting, starts, started_at)) = (true.into(), Default::default());
+        Self { node, pacemaker: Mutex::new(pacemaker), is_starting, starting, starts, started_at }
     }
 
     /// The pacemaker's time, which is that of the timers' clock.
@@ -76,15 +81,33 @@ impl PeerHealth {
     pub fn note_heartbeat(&self, peer: Peer, message: &Message, ago: Duration) {
         let now = self.now() - ago;
         self.pacemaker(|it| {
+            if message.is_starting {
+                it.note_restart(peer.site, now);
+            }
             it.note_heartbeat(peer.site, now);
             it.note_stalls(peer.site, message.stalls);
         });
         let mut starting = self.starting.lock();
         starting.retain(|_, said_at| now < *said_at + FORGOTTEN_AFTER);
-        match message.is_starting {
-            true => starting.insert(peer.identity, now),
-            false => starting.remove(&peer.identity),
-        };
+        if message.is_starting {
+            starting.insert(peer.identity, now);
+        } else if starting.remove(&peer.identity).is_some() {
+            drop(starting);
+            self.count_start(peer.site, now);
+        }
+    }
+
+    fn count_start(&self, site: Site, now: Duration) {
+        let mut started_at = self.started_at.lock();
+        if started_at.get(&site).is_none_or(|at| *at + MIN_BETWEEN_STARTS <= now) {
+            started_at.insert(site, now);
+            self.starts.update(|starts| *starts.entry(site).or_default() += 1);
+        }
+    }
+
+    /// How often each site has begun to vote. Its engine has heard nothing before.
+    pub(super) fn starts(&self) -> &Reader<BTreeMap<Site, u64>> {
+        &self.starts
     }
 
     /// See [`Pacemaker::recent_stalls`].

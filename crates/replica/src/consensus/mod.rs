@@ -19,6 +19,7 @@ mod outline;
 mod punctuality;
 mod resend;
 mod simplex;
+mod stragglers;
 mod timer;
 mod votes;
 
@@ -115,6 +116,7 @@ impl<E: Runtime> Consensus<E> {
         self.ctx.child("probe").spawn(move |ctx| async move { health.probe_disk(ctx).await });
         let mut engines: BTreeMap<u64, Running<E>> = BTreeMap::new();
         let mut ahead: Option<(u64, EpochChannels)> = None;
+        let mut is_first = true;
         let mut cleaned_below = self.stored_epoch().saturating_sub(STALE_JOURNALS);
         loop {
             let (Head { progress, affairs, .. }, stored_epoch) =
@@ -130,8 +132,8 @@ impl<E: Runtime> Consensus<E> {
                 if let Some(scheme) = self.scheme(&progress, &affairs)? {
                     let alarm = Alarm::default();
                     let sections = Arc::new(self.open_journal(epoch, &alarm).await?);
-                    let engine =
-                        self.engine((&progress, &affairs), scheme, sections.clone(), channels);
+                    let at = (&progress, &affairs, std::mem::take(&mut is_first));
+                    let engine = self.engine(at, scheme, sections.clone(), channels);
                     engines.insert(epoch, (engine, alarm, sections));
                 } else {
                     self.mempool.begin_term(None);
@@ -267,9 +269,10 @@ impl<E: Runtime> Consensus<E> {
         self.chain.stored_epoch()
     }
 
+    /// It `is_first` if this process has run no engine before.
     fn engine(
         &self,
-        (progress, affairs): (&Progress, &Affairs),
+        (progress, affairs, is_first): (&Progress, &Affairs, bool),
         scheme: Scheme,
         sections: Arc<Sections<E>>,
         [votes, certificates, repairs]: EpochChannels,
@@ -311,7 +314,13 @@ impl<E: Runtime> Consensus<E> {
         });
         let outlet = Outlet::new(sections.clone(), &scheme);
         let sender = outlet.sender(Channel::RepeatedVotes, votes.0.clone());
-        let links_made = self.links_made.clone();
+        let stragglers = voter.stragglers();
+        let links_made = stragglers.returns.reader();
+        let repeats =
+            (outlet.sender(Channel::Certificates, certificates.0.clone()), sender.clone());
+        let (health, me, new_links) =
+            (self.health.clone(), self.node.site, self.links_made.clone());
+        let members = leaders.clone();
         let repairs = (outlet.sender(Channel::Repairs, repairs.0), horizon.repairs(repairs.1));
         let certificates = (
             outlet.sender(Channel::Certificates, certificates.0),
@@ -357,6 +366,12 @@ impl<E: Runtime> Consensus<E> {
         // As children of the engine's context, these tasks end with the engine.
         ctx.child("resend")
             .spawn(|ctx| async move { open_votes.resend(&ctx, sender, links_made).await });
+        ctx.child("stragglers").spawn(move |ctx| async move {
+            futures::join!(
+                stragglers.count_returns(&ctx, (&health, &members), new_links, is_first),
+                stragglers.resend(&ctx, (me, &members), repeats.0, repeats.1)
+            )
+        });
         ctx.child("flushes").spawn(|_| async move { sections.run(&chain).await });
         Engine::new(ctx, config).start(votes, certificates, repairs)
     }

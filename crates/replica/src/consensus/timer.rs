@@ -55,7 +55,7 @@ impl ViewTimer {
         self.around.health.pacemaker(|it| it.step((self.epoch, view), event, now));
         match event {
             Event::Certified | Event::Nullified | Event::Finalized => self.follow_term(),
-            Event::Vote { nullifies: true, .. } | Event::OutOfMemory { .. } => {}
+            Event::Vote { nullifies: true, .. } | Event::OutOfMemory { .. } | Event::BlockLost => {}
             _ => return,
         }
         self.news.update(|count| *count += 1);

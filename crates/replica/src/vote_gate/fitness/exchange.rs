@@ -35,7 +35,8 @@ pub async fn exchange_marks(ctx: &impl Runtime, gate: &Arc<VoteGate>, marks: &Wa
             if is_awaited && source.is_on_other_port() {
                 source = Source::new(ctx.child("errand"), gate.transfers.clone(), site);
             }
-            ctx.sleep(if is_awaited { gate.node.timing.retry } else { MARK_INTERVAL }).await;
+            let [_, retry] = gate.node.timing.exchange_and_retry(gate.node.site, site);
+            ctx.sleep(if is_awaited { retry } else { MARK_INTERVAL }).await;
         }
     };
     let both = |site| join(exchange(site), exchange_for_links(ctx, gate, marks, site));

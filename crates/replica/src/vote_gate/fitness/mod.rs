@@ -34,6 +34,7 @@ use crate::{
 };
 use commonware_macros::select;
 use ed25519_dalek::SigningKey;
+use futures::{FutureExt as _, future::join_all};
 use septet_follower::runtime::{Runtime, Watched};
 use septet_ledger::{CannotVote, PausesProof, ProblemKind, SealedPauses, Site};
 use septet_protocol::{
@@ -296,18 +297,14 @@ impl<E: Runtime> Fitness<'_, E> {
             marks.unsealed.contains_key(&site)
                 || gate.absent_at_start.get().is_some_and(|absent| absent.contains(&site))
         };
-        let answered = |sites: usize| {
-            marks.until(move |it| {
-                it.unsealed.len() + 1 >= sites || gate.node.peers().all(|site| is_settled(it, site))
-            })
+        let have_answered = |it: &Marks| {
+            it.unsealed.len() + 1 >= gate.node.cluster.quorum()
+                || gate.node.peers().all(|site| is_settled(it, site))
         };
-        let answered_in_time = |sites| async move {
-            select! {
-                _ = answered(sites) => {},
-                _ = ctx.sleep(gate.node.timing.exchange) => {},
-            }
-        };
-        answered_in_time(gate.node.cluster.quorum()).await;
+        select! {
+            _ = marks.until(have_answered) => {},
+            _ = ctx.sleep(gate.node.timing.exchange) => {},
+        }
         self.check_what_was_heard().await?;
         gate.disk_is_sound.set(true);
 
@@ -329,7 +326,15 @@ impl<E: Runtime> Fitness<'_, E> {
             marks.until(|it| ends_pledges(it) || !are_few(it)).await;
             self.check_what_was_heard().await?;
         }
-        let mut all_have_answered = pin!(answered_in_time(gate.node.cluster.genesis.sites.len()));
+        let answered_in_time = |site| async move {
+            let [exchange, _] = gate.node.timing.exchange_and_retry(gate.node.site, site);
+            select! {
+                _ = marks.until(|it| is_settled(it, site)) => {},
+                _ = ctx.sleep(exchange) => {},
+            }
+        };
+        let mut all_have_answered =
+            pin!(join_all(gate.node.peers().map(answered_in_time)).map(drop));
         select! {
             _ = marks.until(ends_pledges) => all_have_answered.await,
             _ = &mut all_have_answered => { marks.with(|it| ends_pledges(it)); },
