@@ -883,7 +883,8 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H31](bug-h31-refusals-beside-lost-packets.md): sound sites refuse queries beside two dead sites and lost packets (partly fixed).
 - [Bug H33](bug-h33-guard-asks-for-freshness-again.md): between continents, a guard holds queries for over 2 s at a handover (partly fixed).
 - [Bug 2175](bug-2175-proofs-wait-for-a-shared-flush.md): between continents, a guard was 35 ms slower for a name that had just changed.
-- [Bugs H34 and H29](bug-h34-late-after-faults.md): between continents, updates are late around faults.
+- [Bug H34](bug-h34-late-after-faults.md): between continents, updates are late around faults (partly fixed).
+- [Bug H35](bug-h35-long-waits-after-faults.md): updates wait 7 s or more after faults have ended (traced).
 - [Bugs H38 to H47](bug-h38-status-and-runbooks.md): gaps in the status, the alerts and the runbooks.
 - [Bug H41](bug-h41-no-command-for-orders.md): after the upgrade's first step, operators could freeze a cluster and not thaw it.
 - [Bug H43](bug-h43-slow-or-throttled-timekeeper.md): a slow or throttled timekeeper escaped its alert.

@@ -25,7 +25,8 @@ The fixes were measured only together.
 
 ## The results
 
-RESULTS
+Twelve of those 14 seeds passed with the first build of the fixes, and so did 97 of the first 100 far seeds, which we had not read. That build still had the first two faults above, and two of its three failures show them or their like.
+The far seeds also draw smaller maps, and were not run on the old code.
 
 The main job on the map is no slower: at 300 updates a second the median is 321 ms before and after, and the p99 457 and 453 ms.
 
