@@ -25,8 +25,14 @@ The fixes were measured only together.
 
 ## The results
 
-Twelve of those 14 seeds passed with the first build of the fixes, and so did 97 of the first 100 far seeds, which we had not read. That build still had the first two faults above, and two of its three failures show them or their like.
-The far seeds also draw smaller maps, and were not run on the old code.
+| Seeds | Failed before | After |
+|---|--:|--:|
+| The 14 that we read | 14 | 2, with a build that still had the first two faults above |
+| 30 others on the map, from 982000200 | 7 | 4, all among those 7 |
+| The first 100 far seeds, half of them on smaller maps | Not run | 3, with that early build |
+
+So the fixes about halve the failures, by a small sample. All these runs were made before [links returned sooner](bug-h29-late-after-a-cut.md).
+Of the four on the map, two are the open cause below, one shows the warden's wait of [bug H35](bug-h35-long-waits-after-faults.md), and 982000230 was not read.
 
 The main job on the map is no slower: at 300 updates a second the median is 321 ms before and after, and the p99 457 and 453 ms.
 
