@@ -849,6 +849,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2240](bug-2240-export-of-held-names.md): with many names on hold, one export aborted every site.
 - [Bug 2241](bug-2241-held-names-stop-a-restore.md): no cluster could be founded on a backup with many held names.
 - [Bug 2242](bug-2242-mirror-invents-a-pause.md): a mirror reported a pause that never was.
+- [Bug 2213](bug-2213-step-beside-slow-witnesses.md): a timekeeper's step gets queries refused beside slow witnesses.
 - [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
 - [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
 - [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.

@@ -220,13 +220,13 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
             Rtype::SRV => 6,
             _ => return Some(()),
         };
-        let hosts = || rrset.rdatas().filter_map(|rdata| name_at(rdata.get(bytes_before_host..)?));
+        let from_hosts = || rrset.rdatas().filter_map(|rdata| rdata.get(bytes_before_host..));
         let mut walked = 0;
-        for (i, host) in hosts().enumerate().take(MAX_HOSTS) {
+        for (i, host) in from_hosts().filter_map(name_at).enumerate().take(MAX_HOSTS) {
             let wanted = walked < MAX_WALKED_LABELS
                 && self.lookup.contains(host)
                 && !except_cut.is_some_and(|cut| is_within(host, cut))
-                && !hosts().take(i).any(|earlier| earlier == host);
+                && !from_hosts().take(i).any(|earlier| earlier.starts_with(host));
             if wanted && self.reply.fits() && self.lookup.leaves.has_room_for_host(i) {
                 let found = self.lookup.find(host, None)?;
                 let (Found::Name(end) | Found::Cut(end) | Found::Nothing { encloser: end, .. }) =

@@ -103,20 +103,21 @@ impl<'a> Wire<'a> {
 
     /// Writes a lower-case name, with a pointer for its longest ending that is already there.
     pub fn put_name(&mut self, name: &'a [u8]) {
-        let mut ending = name;
-        while let [length @ 1..=255, rest @ ..] = ending {
-            if let Some(offset) = self.find(ending) {
-                let spelled = &name[..name.len() - ending.len()];
-                if !spelled.is_empty() {
-                    self.remember(name, spelled.len());
-                    self.put(spelled);
-                }
-                return self.put_u16(POINTER | offset);
+        let (mut ending_bytes, mut offset) = (1, None);
+        for written in &self.names[..self.name_count] {
+            if let Some(bytes) = shared_ending(written.name, name, ending_bytes)
+                && let at = (written.name.len() - bytes) as u16
+                && at < written.spelled_bytes
+            {
+                (ending_bytes, offset) = (bytes, Some(written.offset + at));
             }
-            ending = rest.get(usize::from(*length)..).unwrap_or_default();
         }
-        self.remember(name, name.len());
-        self.put(name);
+        let spelled = offset.map_or(name, |_| &name[..name.len() - ending_bytes]);
+        if !spelled.is_empty() {
+            self.remember(name, spelled.len());
+            self.put(spelled);
+        }
+        offset.inspect(|offset| self.put_u16(POINTER | offset));
     }
 
     /// Writes a pointer to the name at `offset`. False if that is too far for one.
@@ -138,17 +139,23 @@ impl<'a> Wire<'a> {
             self.name_count += 1;
         }
     }
+}
 
-    #[inline]
-    fn find(&self, ending: &[u8]) -> Option<u16> {
-        self.names[..self.name_count].iter().find_map(|written| {
-            let at = written.name.len().checked_sub(ending.len())?;
-            let found = at < usize::from(written.spelled_bytes)
-                && written.name[at] == ending[0]
-                && is_within(written.name, ending);
-            found.then(|| written.offset + at as u16)
-        })
+/// The length of the longest ending of whole labels that two names share, if that is `above` so many bytes.
+/// It reads each name at most twice.
+#[inline]
+fn shared_ending<'a>(mut one: &'a [u8], mut other: &'a [u8], above: usize) -> Option<usize> {
+    let alike = one.iter().rev().zip(other.iter().rev()).take_while(|(a, b)| a == b).count();
+    while alike.min(one.len()).min(other.len()) > above {
+        if one.len() == other.len() && one.len() <= alike {
+            return Some(one.len());
+        }
+        if one.len() < other.len() {
+            std::mem::swap(&mut one, &mut other);
+        }
+        one = one.get(1 + usize::from(one[0])..)?;
     }
+    None
 }
 
 /// The uncompressed name that `bytes` start with.
@@ -168,4 +175,28 @@ pub fn is_within(name: &[u8], ancestor: &[u8]) -> bool {
         at += 1 + usize::from(name[at]);
     }
     name.get(at..) == Some(ancestor)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its labels hold bytes that could pass for lengths.
+    #[test]
+    fn a_shared_ending_is_the_longest_one_within_which_both_names_lie() {
+        let labels: [&[u8]; 4] = [b"\x01a", b"\x01\x01", b"\x03b\x01a", b"\x02\x01\x01"];
+        let name = |number: usize| {
+            let picks = (0..number % 4).map(|place| labels[number >> (2 + 2 * place) & 3]);
+            [Vec::from_iter(picks).concat(), vec![0]].concat()
+        };
+        for (one, other) in (0..1 << 16).map(|pair| (name(pair >> 8), name(pair & 255))) {
+            let mut endings = (0..one.len() - 1).map(|at| &one[at..]);
+            let longest = endings.find(|it| is_within(&one, it) && is_within(&other, it));
+            assert_eq!(
+                shared_ending(&one, &other, 1),
+                longest.map(<[u8]>::len),
+                "{one:?} {other:?}"
+            );
+        }
+    }
 }
