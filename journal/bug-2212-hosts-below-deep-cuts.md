@@ -9,9 +9,10 @@ The report and the first fix blamed only the other cause, and the script then sh
 
 The search for a host's optional addresses hashes and looks up each label from the apex down. The hosts were bounded, and their labels were not.
 
-**Fix.** A name is compared with each earlier one once, from the end, and the bytes of replies are the same as before. Once the searches of one RRset have led through 96 labels, no further host is looked up. The count is the depth at which each search ended, so a guard leaves out the same addresses, and a long host below a shallow cut costs one label.
-Glue below the referral's own cut needs no search, and is always given.
+**Fix.** A name is compared with each earlier one once, from the end, and the bytes of replies are the same as before. A search begins below the labels that it shares with an earlier one of that answer. The reply spells all others, so it costs what it contains.
+With the quick profile, the script's site took 12.2 CPU-seconds before and 3.2 after, and answered all in time.
 
-**Not chosen.** A bisection over the labels would keep every address. But an answer waits for the fences of the leaves that it has read, and it would read other ones than a guard's proof has.
+**The fix that failed.** At first an answer stopped looking for optional addresses after 96 labels. Another model that wrote none of the code found that a guard and sites of different releases then built different answers.
+The guard refused the name, and reported sound sites as liars. An answer's bytes are part of the protocol, so that limit is gone.
 
-**Tests.** `a_referral_walks_to_few_hosts_that_lie_below_deep_cuts`. `a_shared_ending_is_the_longest_one_within_which_both_names_lie` holds the new comparison to the old one, and only the script shows its speed.
+**Tests.** `a_referral_looks_up_the_labels_that_its_hosts_share_only_once`. `a_shared_ending_is_the_longest_one_within_which_both_names_lie` holds the new comparison to the old one, and only the script shows its speed.

@@ -5,10 +5,13 @@
 //! hash and one lookup, however long the question is.
 
 use super::MAX_NAME_BYTES;
-use super::wire::is_within;
+use super::wire::{is_within, shared_ending};
 use crate::leaf::{Leaf, Part};
 use crate::nsec3;
 use crate::trie::{Hash, Key};
+
+/// A walk that ends less than so many bytes below the origin has taken few steps, and is not remembered.
+const SHALLOW_BYTES: usize = 24;
 
 /// Where an answer's leaves come from. An answer depends on nothing else but the seal.
 pub trait Leaves {
@@ -123,8 +126,28 @@ impl<'a, L: Leaves> Lookup<'a, L> {
     /// ancestor just below the origin.
     #[inline]
     pub fn find(&self, name: &[u8], first_key: Option<Key>) -> Option<Found<'a>> {
+        self.walk(name, self.origin.len(), first_key)
+    }
+
+    /// The same, without the steps that led to the `deep_ends` of this answer's earlier walks. A reply need
+    /// not spell the labels that its hosts share, so those must not be looked up for each of them.
+    #[inline]
+    pub fn find_after(&self, name: &[u8], deep_ends: &mut Vec<&'a [u8]>) -> Option<Found<'a>> {
+        let shared = deep_ends.iter().filter_map(|end| shared_ending(end, name, self.origin.len()));
+        // That ending has a leaf, and no cut lies above it. The walk's first step goes to it.
+        let parent_of = |bytes: usize| bytes - 1 - usize::from(name[name.len() - bytes]);
+        let found = self.walk(name, shared.max().map_or(self.origin.len(), parent_of), None)?;
+        let (Found::Name(end) | Found::Cut(end) | Found::Nothing { encloser: end, .. }) = &found;
+        if end.leaf.name().len() >= self.origin.len() + SHALLOW_BYTES {
+            deep_ends.push(end.leaf.name());
+        }
+        Some(found)
+    }
+
+    #[inline]
+    fn walk(&self, name: &[u8], start_bytes: usize, first_key: Option<Key>) -> Option<Found<'a>> {
         let mut above = None;
-        let mut reached_bytes = self.leaves.walk_start(name, self.origin.len());
+        let mut reached_bytes = self.leaves.walk_start(name, self.origin.len()).max(start_bytes);
         while reached_bytes < name.len() {
             let next_closer = one_label_longer(name, reached_bytes);
             let known = first_key.filter(|_| reached_bytes == self.origin.len());

@@ -20,8 +20,6 @@ use crate::{KeyId, Name, SignedSerial, nsec3};
 
 /// How many hosts of one RRset are looked up for their addresses. It bounds the work of a query.
 const MAX_HOSTS: usize = 32;
-/// Each label on the way to a host costs a hash and a lookup. No further host follows so many in all.
-const MAX_WALKED_LABELS: usize = 3 * MAX_HOSTS;
 /// A record with a compressed name and no data, an RRSIG without its signer's name, and an NSEC3 record
 /// whose types end at CAA. With higher types, a denial may wait and then be truncated all the same.
 const RECORD_BYTES: usize = 12;
@@ -221,17 +219,13 @@ impl<'a, L: Leaves> Sections<'a, '_, L> {
             _ => return Some(()),
         };
         let from_hosts = || rrset.rdatas().filter_map(|rdata| rdata.get(bytes_before_host..));
-        let mut walked = 0;
+        let mut deep_ends = Vec::new();
         for (i, host) in from_hosts().filter_map(name_at).enumerate().take(MAX_HOSTS) {
-            let wanted = walked < MAX_WALKED_LABELS
-                && self.lookup.contains(host)
+            let wanted = self.lookup.contains(host)
                 && !except_cut.is_some_and(|cut| is_within(host, cut))
                 && !from_hosts().take(i).any(|earlier| earlier.starts_with(host));
             if wanted && self.reply.fits() && self.lookup.leaves.has_room_for_host(i) {
-                let found = self.lookup.find(host, None)?;
-                let (Found::Name(end) | Found::Cut(end) | Found::Nothing { encloser: end, .. }) =
-                    &found;
-                walked += crate::names::below(end.leaf.name(), self.lookup.origin).count();
+                let found = self.lookup.find_after(host, &mut deep_ends)?;
                 self.put_address(&found, host, Rtype::A)?;
                 self.put_address(&found, host, Rtype::AAAA)?;
             }

@@ -144,7 +144,11 @@ impl<'a> Wire<'a> {
 /// The length of the longest ending of whole labels that two names share, if that is `above` so many bytes.
 /// It reads each name at most twice.
 #[inline]
-fn shared_ending<'a>(mut one: &'a [u8], mut other: &'a [u8], above: usize) -> Option<usize> {
+pub(super) fn shared_ending<'a>(
+    mut one: &'a [u8],
+    mut other: &'a [u8],
+    above: usize,
+) -> Option<usize> {
     let alike = one.iter().rev().zip(other.iter().rev()).take_while(|(a, b)| a == b).count();
     while alike.min(one.len()).min(other.len()) > above {
         if one.len() == other.len() && one.len() <= alike {

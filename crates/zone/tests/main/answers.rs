@@ -59,21 +59,18 @@ fn each_kind_of_question_gets_its_records() {
     }
 }
 
-/// Bug 2212. Both referrals have thirteen hosts of 60 labels, and only one has its cuts that deep.
+/// Bug 2212. The thirteen hosts lie below two names of 51 labels in turn, and the last has no leaf.
 #[test]
-fn a_referral_walks_to_few_hosts_that_lie_below_deep_cuts() {
-    let labels = "a.".repeat(58);
-    let lines = (0..13).map(|k| {
-        let (deep, flat) = (format!("c{k}.{labels}b"), format!("{labels}c{k}"));
-        format!(
-            "{deep} NS x.example.\nh.{deep} A 192.0.2.1\nto-deep NS h.{deep}\n\
-             c{k} NS x.example.\nh.{flat} A 192.0.2.1\nto-flat NS h.{flat}\n"
-        )
-    });
-    let zone = snapshot("quill.", &String::from_iter(lines));
-    let referral = |name| exchange(&zone, Transport::Tcp, &dnssec(name, Rtype::NS)).unwrap();
-    let addresses = |name| referral(name).outline().matches("h/A").count();
-    assert_eq!(["to-deep.quill.", "to-flat.quill."].map(addresses), [2, 13]);
+fn a_referral_looks_up_the_labels_that_its_hosts_share_only_once() {
+    let cut = |k: usize| format!("c{k:02}.{}b{}", "a.".repeat(50), k % 2);
+    let cuts = (0..12).map(|k| format!("{0} NS x.example.\nh.{0} A 192.0.2.1\n", cut(k)));
+    let servers = (0..13).map(|k| format!("wide NS h.{}\n", cut(k)));
+    let zone = snapshot("quill.", &String::from_iter(cuts.chain(servers)));
+    let noting = Noting(&zone, RefCell::default());
+    let reply = answer_from(zone.answerer(), &noting, &dnssec("wide.quill.", Rtype::NS));
+    assert_eq!(Answer::parse(&reply).outline().matches("h/A").count(), 12);
+    let lookups = noting.1.into_inner().len();
+    assert!(lookups < 2 * 52 + 3 * 13, "{lookups} lookups");
 }
 
 #[test]

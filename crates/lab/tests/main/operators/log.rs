@@ -34,16 +34,19 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     };
     // A missing file would be fetched at once, and a damaged one is mended after over a second.
     let emptied = [1, 2].map(first_volume);
-    let damage = || {
-        plant(&false_one, &bytes);
-        emptied.iter().for_each(|file| plant(file, &[]));
+    let damaged = [(&false_one, &bytes[..]), (&emptied[0], &[]), (&emptied[1], &[])];
+    let beside_damage = |command: &str, expected_code| loop {
+        damaged.iter().for_each(|(file, bytes)| plant(file, bytes));
+        let (code, printed) = shell.run(command);
+        assert_eq!(code, Some(expected_code), "{printed}");
+        if damaged.iter().all(|(file, bytes)| fs::read(file).unwrap() == *bytes) {
+            return printed;
+        }
     };
 
-    damage();
-    let printed = shell.succeed("log ink.quill. --cluster cluster.json --since 1h");
+    let printed = beside_damage("log ink.quill. --cluster cluster.json --since 1h", 0);
     assert!(printed.contains("ink.quill. changed by r1\n  + ink.quill. 60 NS b.\n"), "{printed}");
-    damage();
-    let printed = shell.succeed("log --cluster cluster.json --by r1 --json");
+    let printed = beside_damage("log --cluster cluster.json --by r1 --json", 0);
     let change: serde_json::Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
     assert_eq!(
         change["before"]["records"],
@@ -54,9 +57,8 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     let zone = format!("{stamp}\n{}", zone.replace("NS a.\npen NS a.", "NS a.\npen NS c."));
     fs::write(shell.folder.join("dump"), zone).unwrap();
     let sync = "sync --cluster cluster.json --key $BACKEND --zone dump --max-change 100 --dry-run --removals 1";
-    damage();
-    let (code, printed) = shell.run(sync);
-    assert!(code == Some(3) && printed.contains("change pen.quill."), "{printed}");
+    let printed = beside_damage(sync, 3);
+    assert!(printed.contains("change pen.quill."), "{printed}");
     assert!(printed.contains("skipped ink.quill.: it has changed"), "{printed}");
 
     // Bug H22.
