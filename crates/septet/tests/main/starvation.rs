@@ -321,6 +321,20 @@ fn neither_a_file_nor_a_folder_named_probe_misleads_a_replica_about_its_disk() {
     wait_for("it to stand in on a read-only disk", is_failing);
 }
 
+/// Bug 2141. The kernel's report is a file of the test's, so nothing really runs out.
+#[test]
+fn on_a_machine_without_memory_candidates_give_way_and_the_recovery_ends_all_the_same() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.write("meminfo", "MemAvailable: 0 kB\nSwapFree: 0 kB\n");
+    machine.write("mount.sh", "mount --bind meminfo /proc/meminfo; exec \"$@\"");
+    let line = format!("up --dir c --sites 4 --port {} --refresh off", ports.base);
+    let up = machine.spawn_under("unshare --map-root-user --mount sh -e mount.sh", &line);
+    wait_for("`ready`", || up.stdout().starts_with("ready").then_some(()));
+    let site = SmallDisk { up, machine, ports };
+    assert!(site.recover().wait().success());
+    assert!(site.up.stderr().contains("lacks the memory for two replicas"));
+}
+
 /// Starts four sites, of which the first `short` have too little memory for their zone.
 fn up_short_of_memory(machine: &Machine, ports: &Ports, short: u16) -> Running {
     let mut zone = "quill. 60 SOA ns.example. a.example. 1 1 1 1 1\n".to_owned();

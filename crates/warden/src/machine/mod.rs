@@ -98,6 +98,8 @@ pub enum Event {
     LoadingTime(Duration),
     /// Whether the active incarnation's next process [has loaded the zone](Machine::wants_understudy).
     Understudy(bool),
+    /// The machine has hardly any memory left for the candidate.
+    MemoryRunsOut,
     /// A running replica has reported.
     Report(u64, Report),
     /// A process has ended, or could not be started. Each [`Action::Start`] leads to one of these.
@@ -298,6 +300,7 @@ impl Machine {
             Event::LogStands => self.on_log_stands(),
             Event::LoadingTime(time) => self.set_loading_time(time),
             Event::Understudy(is_ready) => self.on_understudy(is_ready),
+            Event::MemoryRunsOut => self.on_memory_runs_out(),
             Event::Recover { cold } => self.recover_for_operator(cold),
             Event::CannotStart(fails) => self.cannot_start = fails,
             Event::CallOff(reason) => self.call_off(reason),

@@ -15,7 +15,7 @@
 
 use super::{
     Action, Machine,
-    recovery::{HANDOVER_TIMEOUT_IF_STOPPED, Recovery, SUSPICIOUS_FAILURES},
+    recovery::{Candidate, HANDOVER_TIMEOUT_IF_STOPPED, Recovery, SUSPICIOUS_FAILURES},
 };
 use std::time::Duration;
 
@@ -83,6 +83,19 @@ impl Machine {
             .iter_mut()
             .for_each(|new| (new.lacks_room, new.has_lacked_room) = (true, true));
         self.suspend_if_starved();
+    }
+
+    /// The kernel would kill the larger process, which is the one that serves and votes. The
+    /// candidate fails in its place, and that is no reason to distrust the disk.
+    pub(super) fn on_memory_runs_out(&mut self) {
+        let is_fresh = |new: Candidate| new.is_fresh && new.replica.run.is_some();
+        if self.candidate.is_some_and(is_fresh)
+            && self.active.is_loaded()
+            && self.serving == Some(self.active.number)
+        {
+            self.give_up("the machine lacks the memory for two replicas");
+            self.suspend_if_starved();
+        }
     }
 
     /// What it has last heard from a scout.

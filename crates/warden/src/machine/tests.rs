@@ -360,6 +360,27 @@ fn without_memory_for_two_the_old_replica_returns_if_its_vote_is_missed() {
     assert_eq!(site.wait_s(5), [start(1, false), Alone(1)]);
 }
 
+/// Bug 2141.
+#[test]
+fn when_memory_runs_out_candidates_give_way_until_the_vote_is_spare() {
+    let mut site = Site::serving(POLICY);
+    site.on(Event::Vote(Vote::Needed));
+    site.on(Event::Turn);
+    for number in 2..=4 {
+        let mut actions = site.on(Event::MemoryRunsOut);
+        assert!(actions.contains(&Kill(number)), "{actions:?}");
+        while site.0.stage() == Some(Stage::Pausing) {
+            actions.extend(site.wait_s(1));
+        }
+        assert!(actions.contains(&begin(number + 1, false)), "{actions:?}");
+        assert_eq!(site.0.serving(), Some(1));
+    }
+    site.on(Event::Vote(Vote::Spare));
+    assert!(site.0.is_suspended());
+    assert_eq!(site.on(Event::MemoryRunsOut), [], "no other process is left to spare");
+    assert_eq!(Site::ticketed().on(Event::MemoryRunsOut), []);
+}
+
 /// Bug 1202.
 #[test]
 fn without_memory_for_two_a_turn_takes_no_needed_vote_until_it_is_overdue() {

@@ -108,10 +108,6 @@ pub fn memory_bytes(config: &Config) -> Result<u64> {
 
 /// How much more memory the site can take, on the machine and in its cgroup.
 pub(crate) fn available_memory_bytes() -> u64 {
-    let field = |file: &Path, name: &str| {
-        let text = fs::read_to_string(file).ok()?;
-        text.lines().find_map(|line| bytes_in(line.strip_prefix(name)?))
-    };
     let of_machine = field(Path::new("/proc/meminfo"), "MemAvailable:").unwrap_or(0);
     // The kernel frees the rest of a cgroup's memory when that is needed.
     let left_in = |cgroup: &Path| {
@@ -119,6 +115,17 @@ pub(crate) fn available_memory_bytes() -> u64 {
         number_in(&cgroup.join("memory.max")).saturating_sub(used.into_iter().flatten().sum())
     };
     own_cgroup().ancestors().map(left_in).fold(of_machine, u64::min)
+}
+
+/// Whether less than `bytes` are known to be left before the kernel kills a process.
+pub(crate) fn is_memory_below(bytes: u64) -> bool {
+    let swap = field(Path::new("/proc/meminfo"), "SwapFree:");
+    swap.is_some_and(|swap| available_memory_bytes().saturating_add(swap) < bytes)
+}
+
+fn field(file: &Path, name: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    text.lines().find_map(|line| bytes_in(line.strip_prefix(name)?))
 }
 
 /// An amount in a file of the kernel: a number of bytes, or one followed by `kB`.
