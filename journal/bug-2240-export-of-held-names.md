@@ -8,6 +8,6 @@
 
 **Another option.** The site could have streamed the old form. That keeps a length of 32 bits, and a liar could make the command hold 2 GiB before anything is checked.
 
-**Cost.** The reply has a new form, which 0.3.0 cannot read. It could not read the packed zone before it either. The command still holds all these names in memory, about twice, and a site that breaks off among them has sent them in vain.
+**Cost.** The reply has a new form, which 0.3.0 cannot read. It could not read the packed zone before it either. The command still holds all these names in memory, in 1.4 GB for 500 MB of them, and a site that breaks off among them has sent them in vain.
 
 **Tests.** `an_export_copies_and_checks_them_piece_by_piece`, and `it_proves_every_prefix_and_no_entry_can_be_left_out` for liars and for the old form.
