@@ -10,6 +10,9 @@
 
 **Cost.** A founding takes one more block for each batch.
 
+**Runs,** with four sites on three cores. The 38,000 large names came up with no abort, in 860 MB at each site, and an export gave them all back. The 2 million ordinary ones came up after 140 s.
+Their state had stopped changing after 50 s. During the rest, probably the last batch's pass over all entries, the sites grew from 0.9 GB to up to 2.2 GB. That was not looked into.
+
 **Left.** The last batch still writes in one step a count for each name server inside the zone, and the entry of each held name whose glue is served.
 
 **Test.** `an_import_moves_them_in_small_steps_and_ends_as_if_it_had_taken_one`. Level 9 keeps the old rule, so the test shows the step of over 16 MiB too.

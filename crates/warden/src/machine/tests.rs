@@ -366,13 +366,13 @@ fn when_memory_runs_out_candidates_give_way_until_the_vote_is_spare() {
     let mut site = Site::serving(POLICY);
     site.on(Event::Vote(Vote::Needed));
     site.on(Event::Turn);
-    for number in 2..=4 {
+    for number in [2, 4, 6] {
         let mut actions = site.on(Event::MemoryRunsOut);
         assert!(actions.contains(&Kill(number)), "{actions:?}");
         while site.0.stage() == Some(Stage::Pausing) {
             actions.extend(site.wait_s(1));
         }
-        assert!(actions.contains(&begin(number + 1, false)), "{actions:?}");
+        assert!(actions.contains(&begin(number + 2, false)), "{actions:?}");
         assert_eq!(site.0.serving(), Some(1));
     }
     site.on(Event::Vote(Vote::Spare));
