@@ -57,9 +57,13 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
         Ok(_) => SiteKey::load_checked(folder).map(|key| key.test().map(|_| key))?,
         lost => lost,
     };
-    survivor.check_steps()?;
+    let is_repeated = losses.old_disk && survivor.lacks_withdrawal()?;
+    if !is_repeated {
+        survivor.check_steps()?;
+    }
     let mut next = "start";
-    let is_first = !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))?;
+    let is_first =
+        is_repeated || !folder.has_withdrawn()? || !files::exists(&survivor.path(TESTIMONY))?;
     if is_first {
         // A withdrawal cannot be undone, and is of no use without a signed testimony.
         key.as_ref().map(drop).or_else(|why| identities(folder, why).map(drop))?;
@@ -77,7 +81,15 @@ pub fn run(dir: &Path, out: &Path, losses: &Losses) -> Result<()> {
         if was_present {
             files::write(&survivor.path(presence::FILE), presence::stamp())?;
         }
-        survivor.note_step();
+        if is_repeated {
+            survivor.take_over_steps()?;
+            note(
+                "warning: this site has withdrawn before, from another folder. If that rescue has \
+                 founded a cluster or renewed signatures, this one takes the zone back",
+            );
+        } else {
+            survivor.note_step();
+        }
     }
     let path = survivor.path(TESTIMONY);
     let mut stored =

@@ -17,6 +17,16 @@ impl Survivor {
         self.witness()?.map_or(Ok(()), |witness| witness.check_rescue_steps(&self.folder))
     }
 
+    /// Whether the folder was restored after a withdrawal, and may withdraw again as an old disk.
+    pub fn lacks_withdrawal(&self) -> Result<bool> {
+        self.witness()?.map_or(Ok(false), |witness| witness.lacks_withdrawal(&self.folder))
+    }
+
+    /// In place of [`Self::note_step`], for a folder that has then withdrawn again.
+    pub fn take_over_steps(&self) -> Result<()> {
+        self.witness()?.map_or(Ok(()), |witness| witness.take_over_rescue_steps(&self.folder))
+    }
+
     /// Makes all earlier copies of the folder fail that check. A witness that is away stops no rescue.
     pub fn note_step(&self) {
         let note_at = |it: WitnessFile| it.note_rescue_step(&self.folder);
@@ -34,6 +44,8 @@ impl Survivor {
         let (site, witness) = (self.config.id, self.witness()?.map(|file| (file.recall(), file)));
         let own = self.folder.public_key().ok();
         let is_displaced = self.folder.displaced().read().known()?.is_some();
+        // The folder that withdrew first may have gone on to serve, or to found a cluster.
+        let is_outdated = is_displaced || self.lacks_withdrawal()?;
         Ok(move |remains: &Remains| {
             let roster = remains.version.as_ref().map(|it| &it.state().affairs.roster);
             let tenure = roster.zip(own.as_ref()).map(|(it, own)| it.tenure(own));
@@ -51,7 +63,7 @@ impl Survivor {
                 );
             }
             let unless_lacking =
-                |disk| if remains.has_losses || is_displaced { Disk::Lacking } else { disk };
+                |disk| if remains.has_losses || is_outdated { Disk::Lacking } else { disk };
             let Some((record, file)) = &witness else {
                 return Ok(unless_lacking(Disk::Unconfirmed));
             };

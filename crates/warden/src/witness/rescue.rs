@@ -28,6 +28,17 @@ impl WitnessFile {
         self.refuse_if(self.recall().rescue_steps > steps_in(folder)?, "a step of its rescue")
     }
 
+    /// Whether `folder` is from before the site's withdrawal.
+    pub fn lacks_withdrawal(&self, folder: &Folder) -> Result<bool> {
+        Ok(steps_in(folder)? == 0 && self.recall().rescue_steps > 0)
+    }
+
+    /// Lets such a folder go on from the site's last step. The one that took that step stays
+    /// valid until this one takes the next.
+    pub fn take_over_rescue_steps(&self, folder: &Folder) -> Result<()> {
+        count(folder).try_write(&format!("{}\n", self.recall().rescue_steps))
+    }
+
     /// Fails if the site's folder `is_old`, and says that it `lacks` this.
     pub fn refuse_if(&self, is_old: bool, lacks: &str) -> Result<()> {
         ensure!(

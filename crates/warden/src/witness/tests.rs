@@ -335,6 +335,22 @@ fn a_folder_from_before_a_step_of_a_rescue_is_refused() {
     assert!(file.check_rescue_steps(&folder).unwrap_err().to_string().contains("an old copy"));
 }
 
+/// Bug H40.
+#[test]
+fn only_a_folder_from_before_the_withdrawal_may_take_the_steps_over() {
+    let (dir, file, _) = site_with_witness("../witness", "127.0.0.1");
+    let folder = Folder::new(dir.path().join("site"));
+    let count = folder.warden_dir().join("rescue-steps");
+    assert!(!file.lacks_withdrawal(&folder).unwrap());
+    (0..2).for_each(|_| file.note_rescue_step(&folder).unwrap());
+    fs::write(&count, "1\n").unwrap();
+    assert!(!file.lacks_withdrawal(&folder).unwrap());
+    fs::remove_file(count).unwrap();
+    assert!(file.lacks_withdrawal(&folder).unwrap());
+    file.take_over_rescue_steps(&folder).unwrap();
+    file.check_rescue_steps(&folder).unwrap();
+}
+
 #[test]
 fn each_vote_is_written_at_once_and_sent_only_then_also_to_a_file_of_the_first_release() {
     let (_dir, file, record) = site_with_witness("../witness", "127.0.0.1");
