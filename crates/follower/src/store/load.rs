@@ -302,6 +302,11 @@ struct Replay<'a> {
     seal: Option<Seal>,
     changes: [Changes; 2],
     soas: RecentSoas,
+    /// The last tick of the serial and the steps after it, which are not merged yet. Only the next
+    /// tick shows whether a secondary may still have that one.
+    held: Vec<Step>,
+    /// Their changes, and one more for each.
+    held_changes: usize,
     /// The newest state on the way that verified. Only the last gets its index, in [`Self::finish`].
     verified: Option<Found>,
     /// The state before that, and the changes between them. They are freed beside the next changes.
@@ -326,6 +331,8 @@ impl<'a> Replay<'a> {
             seal,
             changes,
             soas,
+            held: Vec::new(),
+            held_changes: 0,
             verified: None,
             outdated: Default::default(),
             gaps: 0,
@@ -351,6 +358,7 @@ impl<'a> Replay<'a> {
             };
             let after = segment.next_after.take().unwrap_or_default();
             if after > self.height {
+                self.release(false);
                 let _ = self.verify();
                 self.loader.history.inspect(|history| history.clear());
                 (self.height, self.gaps) = (after, self.gaps + 1);
@@ -386,6 +394,38 @@ impl<'a> Replay<'a> {
         if self.height <= self.applied_up_to {
             return;
         }
+        let claim = step.seal.claim;
+        let last = self.held.last().map(|it| &it.seal).or(self.seal.as_ref());
+        let is_tick =
+            claim.is_exact() && last.is_none_or(|it| it.claim.revision() != claim.revision());
+        match self.loader.serials.filter(|(all, _)| all.is_on()) {
+            // A serial ages from when the next one began.
+            Some((all, now_ms)) if is_tick => {
+                self.release(all.wants(claim.time_ms, now_ms));
+                self.hold(step);
+            }
+            _ if self.held.is_empty() => self.merge(step, false),
+            _ => self.hold(step),
+        }
+    }
+
+    fn hold(&mut self, step: Step) {
+        self.held_changes += 1 + step.zone.len() + step.books.len();
+        self.held.push(step);
+        if self.held_changes > REPLAY_CHANGES {
+            self.release(true);
+        }
+    }
+
+    /// Merges the steps that were held back. If it `keeps_tick`, the secondaries get the first.
+    fn release(&mut self, mut keeps_tick: bool) {
+        self.held_changes = 0;
+        for step in take(&mut self.held) {
+            self.merge(step, take(&mut keeps_tick));
+        }
+    }
+
+    fn merge(&mut self, step: Step, is_kept: bool) {
         let Loader { cluster, serials, .. } = self.loader;
         if step.after == 0 {
             // The image of the imported zone lacks the books that follow from genesis.
@@ -394,8 +434,8 @@ impl<'a> Replay<'a> {
         let (claim, leaves) = (&step.seal.claim, Serials::leaves_in(&step.zone));
         let is_new_zone =
             self.seal.as_ref().is_none_or(|it| it.claim.revision() != claim.revision());
-        let serials =
-            serials.filter(|(all, now_ms)| is_new_zone && all.wants(claim.time_ms, *now_ms));
+        let serials = serials
+            .filter(|(all, now_ms)| is_kept || (is_new_zone && all.wants(claim.time_ms, *now_ms)));
         self.seal = Some(step.seal);
         self.soas = self.soas.after(&step.zone);
         self.changes[0].extend(step.zone);
@@ -439,6 +479,7 @@ impl<'a> Replay<'a> {
     ///
     /// Rule: a version of an unknown level is not damage. The start fails before any file is removed.
     fn finish(mut self, unsound: &mut Vec<(u64, Unsound)>) -> Result<(Found, bool), UnknownLevel> {
+        self.release(true);
         let outcome = self.verify();
         self.level?;
         if let (Err(why), false) = (outcome, self.tries[0].is_empty()) {

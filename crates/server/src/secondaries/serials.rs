@@ -125,7 +125,7 @@ impl Serials {
     }
 
     /// The first version with `serial` in the history of `exposed`.
-    pub(crate) fn find(&self, serial: u32, exposed: &Served) -> Option<Arc<Served>> {
+    pub fn find(&self, serial: u32, exposed: &Served) -> Option<Arc<Served>> {
         if let Some(journal) = &self.journal {
             return journal.find(serial).filter(|it| self.are_of_one_history(it, exposed));
         }

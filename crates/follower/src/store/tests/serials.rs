@@ -54,3 +54,35 @@ fn a_step_costs_a_start_no_more_behind_many_outcomes() {
     let [few, many] = [1, 3_000].map(|it| allocated_bytes(it, 50) - allocated_bytes(it, 10));
     assert!(many < 2 * few, "40 steps take {few} bytes, and {many} behind 3,000 outcomes");
 }
+
+/// Bug H45. A serial ages from when the next one began, so the last has no age.
+#[test]
+fn a_start_keeps_the_last_serial_whatever_its_age() {
+    let mut log = Log::serving(1, 1);
+    let image = log.versions.len() - 1;
+    let ticks = [1, 2].map(|number| {
+        let update = update(&log, number);
+        log.append(|block| block.updates = vec![update]).unwrap();
+        let tick = log.versions.last().unwrap().0.seal().claim;
+        log.idle(5_000).unwrap();
+        tick
+    });
+    assert_ne!(ticks[0].serial, ticks[1].serial);
+    Runner::default().start(|ctx| async move {
+        let mut store = reopen(&ctx, &log).await.0;
+        store.replace(&log.versions[image].0).await.unwrap();
+        store.store(log.versions[image + 1..].iter().map(to_store).collect()).await.unwrap();
+        drop(store);
+        let notify = vec![Notify { to: "192.0.2.1:53".parse().unwrap(), from: None, key: None }];
+        let serials = Serials::new(&Secondaries { notify, ..Secondaries::default() });
+        let loader = Loader { serials: Some((&serials, log.time_ms + 40_000)), ..loader(&log) };
+        let (limits, room, problems) =
+            (StoreLimits::default(), Room::unknown(), Problems::default());
+        let opened = Store::open(ctx.child("store"), limits, room, loader, 0, &problems).await;
+        let Found::Sealed(version) = opened.unwrap().1 else { panic!("it has a version") };
+        assert_eq!(version.height(), log.versions.last().unwrap().0.height());
+        let exposed = septet_protocol::served(&log.cluster, &version).unwrap();
+        let kept = ticks.map(|tick| serials.find(tick.serial, &exposed).map(|it| it.height()));
+        assert_eq!(kept, [None, Some(ticks[1].height)]);
+    });
+}
