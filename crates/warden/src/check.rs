@@ -20,7 +20,8 @@ use std::{
 /// For a call to this very machine.
 const CALL_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// Fails on what the warden would refuse or set aside, and on routes with which no recovery could end.
+/// Fails on what the warden would refuse or set aside, and on disks, routes and firewalls with which no
+/// recovery could end.
 /// Returns what is merely doubtful.
 pub fn check(folder: &Folder) -> Result<Vec<String>> {
     crate::volumes::check(folder)?;
@@ -40,6 +41,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
     let is_trial = config.is_trial(&genesis.sites);
     crate::volumes::check_durable(folder, is_trial)?;
     crate::volumes::check_access(folder)?;
+    crate::volumes::check_room(folder)?;
     let token_warnings = handout.site_key(folder)?.test()?;
     Binary::load(config.binary.as_ref())?;
     check_own_addresses(config, Config::last_good(folder).as_ref())?;
@@ -84,7 +86,7 @@ pub fn check(folder: &Folder) -> Result<Vec<String>> {
         warnings.push(format!("a replica can take its successor's ports: {advice}"));
     }
     let peers = handout.cards().filter(|peer| peer.id != config.id);
-    warnings.extend(crate::firewall::check(peers));
+    warnings.extend(crate::firewall::check(peers, (genesis.sites.len() - 1) / 3)?);
     if let Some(active) = folder.incarnation().ok().filter(|_| folder.data_dir().exists()) {
         warnings.extend(reserve::check(folder, active).err().map(|error| format!("{error:#}")));
     }

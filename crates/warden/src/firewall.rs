@@ -35,14 +35,23 @@ enum Port {
 }
 
 /// One warning for each closed port of a peer. A peer that is silent on all may be switched off.
-pub(crate) fn check<'a>(peers: impl Iterator<Item = &'a SiteCard>) -> Vec<String> {
-    thread::scope(|scope| {
+/// Fails if ports of more peers are closed than the cluster tolerates `faults`.
+pub(crate) fn check<'a>(
+    peers: impl Iterator<Item = &'a SiteCard>,
+    faults: usize,
+) -> anyhow::Result<Vec<String>> {
+    let found: Vec<_> = thread::scope(|scope| {
         let checks = Vec::from_iter(peers.map(|peer| scope.spawn(|| check_peer(peer))));
-        checks.into_iter().flat_map(|it| it.join().expect("a panic ends the process")).collect()
-    })
+        checks.into_iter().map(|it| it.join().expect("a panic ends the process")).collect()
+    });
+    let blocked = found.iter().filter(|(is_blocked, _)| *is_blocked).count();
+    let warnings = Vec::from_iter(found.into_iter().flat_map(|(_, warnings)| warnings));
+    anyhow::ensure!(blocked <= faults, "the site cannot call a quorum: {}", warnings.join("; "));
+    Ok(warnings)
 }
 
-fn check_peer(peer: &SiteCard) -> Vec<String> {
+/// Whether one of its ports is surely closed, and the warnings.
+fn check_peer(peer: &SiteCard) -> (bool, Vec<String>) {
     let [links, transfers] = [SiteCard::link_address, SiteCard::transfer_address]
         .map(|address| [0, 1].map(|incarnation| address(peer, incarnation)));
     let addresses =
@@ -62,13 +71,14 @@ fn check_peer(peer: &SiteCard) -> Vec<String> {
     let advice = format!("open all four peer ports of site {}", peer.id);
     let blocks = |index: usize| format!("a firewall blocks {}: {advice}", addresses[index]);
     let mut warnings = Vec::from_iter((0..4).filter(is_closed).map(blocks));
+    let is_blocked = !warnings.is_empty();
     if runs && found[..2] == [Port::Refuses; 2] {
         let [first, second] = links;
         warnings.push(format!(
             "both {first} and {second} refuse: unless that site is still loading the zone, {advice}"
         ));
     }
-    warnings
+    (is_blocked, warnings)
 }
 
 fn probe(address: SocketAddr) -> Port {
@@ -123,12 +133,12 @@ mod tests {
     fn a_port_that_drops_connections_is_named_and_one_that_refuses_them_is_not() {
         let (card, _listeners) = site("127.0.8.1", &[0, 1]);
         let address = card.transfer_address(0);
-        assert_eq!(check([&card].into_iter()), [""; 0]);
+        assert_eq!(check([&card].into_iter(), 1).unwrap(), [""; 0]);
 
         // The kernel drops every SYN once the queue of connections is full.
         let connect = || TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).ok();
         iter::from_fn(connect).for_each(drop);
-        let warnings = check([&card].into_iter());
+        let warnings = check([&card].into_iter(), 1).unwrap();
         assert!(warnings.len() == 1 && warnings[0].contains(&address.to_string()), "{warnings:?}");
     }
 
@@ -137,7 +147,7 @@ mod tests {
     fn a_port_that_a_firewall_refuses_is_named() {
         let warnings = |open: &[u16]| {
             let (card, _listeners) = site("127.0.8.2", open);
-            check([&card].into_iter()).concat()
+            check([&card].into_iter(), 1).unwrap().concat()
         };
         // The incarnation's link port answers, and its transfer port, which is the next, refuses.
         assert!(warnings(&[0]).contains("127.0.8.2:5321"), "the closed port is not named");
@@ -147,11 +157,22 @@ mod tests {
         assert!(warnings(&[]).contains("127.0.8.2:5320"));
     }
 
+    #[test]
+    fn the_check_fails_once_too_few_peers_can_be_called() {
+        let sites = ["127.0.8.4", "127.0.8.5"].map(|host| site(host, &[0]));
+        let check = |faults| check(sites.iter().map(|it| &it.0), faults);
+        assert!(check(1).unwrap_err().to_string().contains("127.0.8.5:5321"));
+        assert_eq!(check(2).unwrap().len(), 2);
+    }
+
     /// A sound site looks the same, since nothing listens there until its next recovery.
     #[test]
     #[should_panic(expected = "the closed ports are not named")]
     fn known_bug_53_idle_ports_that_a_firewall_resets_pass_the_check() {
         let (card, _listeners) = site("127.0.8.3", &[0, 1]);
-        assert!(!check([&card].into_iter()).is_empty(), "the closed ports are not named");
+        assert!(
+            !check([&card].into_iter(), 1).unwrap().is_empty(),
+            "the closed ports are not named"
+        );
     }
 }

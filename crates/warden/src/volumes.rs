@@ -10,7 +10,7 @@
 use crate::{Folder, files};
 use anyhow::{Result, ensure};
 use rustix::{
-    fs::{Access, AtFlags, CWD, StatxFlags, accessat, statfs, statx},
+    fs::{Access, AtFlags, CWD, StatVfsMountFlags, StatxFlags, accessat, statfs, statvfs, statx},
     io::Errno,
 };
 use std::{
@@ -21,6 +21,10 @@ use tracing::info;
 
 /// The name of the label on the volume.
 const LABEL: &str = "volume-label";
+
+/// With less room, a disk counts as full: that for versions, and those for keys and notes.
+const MIN_DATA_ROOM_BYTES: u64 = 4 << 20;
+const MIN_ROOM_BYTES: u64 = 64 << 10;
 
 /// How statfs(2) names tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
@@ -65,6 +69,29 @@ pub(crate) fn check_access(folder: &Folder) -> Result<()> {
             "the site's user may not write {0}: run `chown --reference {1} {0}` and `chmod 700 {0}`",
             files::quoted(&dir),
             files::quoted(folder.path())
+        );
+    }
+    Ok(())
+}
+
+/// Fails if the site could store nothing in one of its folders.
+pub(crate) fn check_room(folder: &Folder) -> Result<()> {
+    let folders = [
+        (folder.data_dir(), MIN_DATA_ROOM_BYTES),
+        (folder.secrets_dir(), MIN_ROOM_BYTES),
+        (folder.warden_dir(), MIN_ROOM_BYTES),
+    ];
+    for (dir, needed_bytes) in folders {
+        let (Ok(disk), name) = (statvfs(&dir), dir.display()) else { continue };
+        ensure!(
+            !disk.f_flag.contains(StatVfsMountFlags::RDONLY),
+            "{name} is on a read-only file system: check its disk, and mount it for writing"
+        );
+        // Some file systems do not count their files.
+        ensure!(
+            disk.f_bavail.saturating_mul(disk.f_frsize) >= needed_bytes
+                && (disk.f_favail > 0 || disk.f_files == 0),
+            "the disk of {name} is full: make room, but delete nothing in the site's folder"
         );
     }
     Ok(())

@@ -20,7 +20,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use septet_client::ReplicaEntry;
-use septet_ledger::{Site, Status};
+use septet_ledger::{CannotVote, Site, Status};
 use septet_warden::{Config, Folder, Log, control::Request, files};
 use std::{
     path::{Path, PathBuf},
@@ -167,6 +167,13 @@ fn check(folder: &Folder) -> Result<()> {
     }
     let septet_warden::Handout { config, genesis, .. } = septet_warden::Handout::load(folder)?;
     settings::tell_clock("the site", config.clock(folder, &genesis.sites));
+    // The other reasons pass by themselves, or have been tested above.
+    let lasts = |it: &CannotVote| {
+        !matches!(it, CannotVote::CatchingUp | CannotVote::NotInRoster | CannotVote::WitnessLate)
+    };
+    if let Some(reason) = own_status(&config).and_then(|it| it.cannot_vote).filter(lasts) {
+        bail!("the site runs, and cannot vote: {}", reason.advice());
+    }
     say(format_args!("{} is valid, and the site can run", folder.config_file().display()));
     Ok(())
 }

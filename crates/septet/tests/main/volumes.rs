@@ -275,6 +275,33 @@ fn the_check_fails_on_a_folder_that_the_sites_user_may_not_write() {
     }
 }
 
+/// Bugs H46 and K58.
+#[test]
+fn the_check_fails_on_a_volume_that_takes_no_writes() {
+    let (ports, machine) = (Ports::claim(), Machine::new());
+    machine.up(&format!("--dir c --sites 4 --port {}", ports.base)).stop(Signal::SIGTERM);
+    let read_only = |dir| format!("mount --bind {dir} {dir}; mount -o remount,bind,ro {dir}");
+    let full =
+        "mount -t tmpfs -o size=4m none c/site-1/data; fallocate -l 4m c/site-1/data/ballast";
+    let no_inodes = "mount -t tmpfs -o nr_inodes=1 none c/site-1/secrets";
+    for (harm, cause) in [
+        (full.to_owned(), "c/site-1/data is full"),
+        (no_inodes.to_owned(), "c/site-1/secrets is full"),
+        (read_only("c/site-1/data"), "read-only"),
+        (read_only("c/witnesses"), "Read-only"),
+    ] {
+        machine.write("harm.sh", &format!("{harm}; exec \"$@\""));
+        let wrappers = "unshare --map-root-user --mount sh -e harm.sh";
+        let mut check = machine.spawn_under(wrappers, "site check --dir c/site-1");
+        assert!(
+            !check.wait().success() && check.stderr().contains(cause),
+            "{harm}: {}",
+            check.stderr()
+        );
+    }
+    machine.succeed("site check --dir c/site-1");
+}
+
 #[test]
 fn a_site_outlives_an_edited_genesis_and_the_deletion_of_its_last_good_settings() {
     let rig = Rig::start(&[]);
