@@ -427,10 +427,49 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: late }
             exp_annotations:
-              summary: "No site tells late the cluster's changes: check export_to, and run septet status."
+              summary: "No site tells late the cluster's changes: its log says why."
       - eval_time: 11m
         alertname: SeptetFollowSkipsNames
         exp_alerts:
           - exp_labels: { severity: warning, instance: late }
             exp_annotations:
               summary: "3 names differ from the primary's: see the file skipped in the state folder of late."
+
+  - name: faults beside the sites come and go at a, and b has only one restart of each
+    interval: 1m
+    input_series:
+      - { series: 'septet_mirrors_silent{job="septet",instance="a"}', values: 1 0 1 0 1 0 1 0 }
+      - { series: 'septet_mirrors_silent{job="septet",instance="b"}', values: 0 0 0 0 0 1 0 0 }
+      - { series: 'septet_secondaries_failing{job="septet",instance="a"}', values: 1 0 1 0 1 0 1 0 }
+      - { series: 'septet_secondaries_failing{job="septet",instance="b"}', values: 0 0 0 0 0 1 0 0 }
+      - { series: 'up{job="septet-guard",instance="a"}', values: 0 1 0 1 0 1 0 1 }
+      - { series: 'up{job="septet-guard",instance="b"}', values: 1 1 1 1 1 0 1 1 }
+      - { series: 'septet_disk_free_bytes{job="septet",instance="a"}', values: 900000000x7 }
+      - { series: 'septet_disk_free_bytes{job="septet",instance="b"}', values: 2000000000x7 }
+      - { series: 'septet_zone_size_bytes{job="septet",instance="a"}', values: 1000000000x7 }
+      - { series: 'septet_zone_size_bytes{job="septet",instance="b"}', values: 1000000000x7 }
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: SeptetMirrorSilent
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "A mirror of a is down, or refuses queries: run septet status."
+      - eval_time: 7m
+        alertname: SeptetSecondaryFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "A secondary of a is down, or keeps another zone: run septet status."
+      - eval_time: 7m
+        alertname: SeptetGuardDown
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, job: septet-guard }
+            exp_annotations:
+              summary: "The guard a does not run, or serves no metrics: read its log."
+      - eval_time: 7m
+        alertname: SeptetDiskNearlyFull
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "a has 900MB left on its disk: make room, but delete nothing in its folder."

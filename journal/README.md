@@ -887,6 +887,13 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H34](bug-h34-late-after-faults.md): between continents, updates are late around faults (partly fixed).
 - [Bug H35](bug-h35-long-waits-after-faults.md): updates wait 7 s or more after faults have ended (traced).
 - [Bugs H38 to H47](bug-h38-status-and-runbooks.md): gaps in the status, the alerts and the runbooks.
+- [Bug H38](bug-h38-dark-mirror.md): a mirror was dark after its site had moved, and no alert fired.
+- [Bug H39](bug-h39-backup-behind-the-firewall.md): behind the documented firewall, a site could make no proven backup.
+- [Bug H40](bug-h40-going-back-to-snapshots.md): going back to snapshots was refused after a withdrawal, and left guards dark.
+- [Bug H42](bug-h42-dead-secondary-and-mirrors-timekeeper.md): the status forgot a dead secondary, and hid a mirror's dead timekeeper.
+- [Bug H45](bug-h45-recovery-between-ticks.md): a recovery between two ticks sent secondaries the whole zone.
+- [Bug H46](bug-h46-site-check-passes-an-unfit-site.md): `site check` passed a site that could not answer, vote or recover.
+- [Bug H47](bug-h47-wrong-blame-and-false-skew.md): the status blamed the firewall for hidden replicas, and showed a false skew.
 - [Bug H41](bug-h41-no-command-for-orders.md): after the upgrade's first step, operators could freeze a cluster and not thaw it.
 - [Bug H43](bug-h43-slow-or-throttled-timekeeper.md): a slow or throttled timekeeper escaped its alert.
 - [Bugs H48 and H26](bug-h48-ordinary-arguments.md): ordinary arguments were refused, or read as something else.

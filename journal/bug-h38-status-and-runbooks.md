@@ -1,6 +1,6 @@
 # Bugs H38 to H47: gaps in the status, the alerts and the runbooks
 
-**Open.** Models that wrote none of the code found these on real processes, by following the manual. No fix has been tried. H41 and H43 are fixed, and have files of their own.
+Models that wrote none of the code found these on real processes, by following the manual. Each fix has a file of its own.
 
 | Bug | How it showed | Cause |
 |---|---|---|
@@ -17,4 +17,4 @@
 
 H37 was a status that promised a spare fault beside a cut link. Since a third site relays that link, the promise holds, and its script passes.
 
-**Tests.** `known_bug_h44_the_records_of_a_held_name_may_have_a_class` and `known_bug_h44_a_hold_between_the_two_dumps_counts_as_a_later_change`. The others have none.
+**Tests.** `known_bug_h44_the_records_of_a_held_name_may_have_a_class` and `known_bug_h44_a_hold_between_the_two_dumps_counts_as_a_later_change`.

@@ -3,7 +3,7 @@
 use crate::{Cluster, Roster, Site};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::net::IpAddr;
+use std::{net::IpAddr, num::NonZeroU8, time::Duration};
 
 /// A mirror that a site admits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +123,22 @@ pub struct MirrorStatus {
     pub serial: Option<u32>,
     /// As [`Status::rate_limited`](crate::Status::rate_limited), by what it said then.
     pub rate_limited: u32,
+    /// Its outside clock is down, or has missed a pause.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub clock_failing: bool,
+    /// As [`Status::failing_secondaries`](crate::Status::failing_secondaries).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failing_secondaries: Option<NonZeroU8>,
+}
+
+impl MirrorStatus {
+    /// What a mirror has said holds for this long. It speaks ten times a second.
+    pub const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+
+    /// False if it is taken to be down, or to refuse queries.
+    pub fn is_heard(&self) -> bool {
+        self.silent_ms.is_some_and(|ms| Duration::from_millis(ms) < Self::REPORT_LIFETIME)
+    }
 }
 
 /// The last transfer to one stock secondary. A status is public, so it has no address.

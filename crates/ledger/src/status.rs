@@ -110,6 +110,8 @@ pub struct Status {
     pub recovery: Option<String>,
     /// The size of its newest stored version, both zone and books. A zone in segments counts as it lies there.
     pub state_bytes: u64,
+    /// The room that is left on the disk of its data.
+    pub disk_free_bytes: Option<u64>,
     /// The names in that version's zone.
     pub names: u64,
     /// How much of `memory_mb` its state needs.
@@ -129,6 +131,12 @@ pub struct Status {
     /// The stock secondaries that it or its mirrors have served.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub secondaries: Vec<crate::SecondaryStatus>,
+    /// How many of the secondaries in its own `notify` do not reply to it, or keep another zone.
+    pub failing_secondaries: u8,
+    /// It is hidden, and answers no query from the address that has asked for this report.
+    pub is_hidden_from_asker: bool,
+    /// It exports nothing to that address.
+    pub is_asker_a_stranger: bool,
     /// The replies that its rate limit has dropped or truncated in the last one to two minutes.
     pub rate_limited: u32,
     /// For the plots of the status page.

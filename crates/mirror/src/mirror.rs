@@ -19,7 +19,7 @@ use septet_ledger::{CannotVote, ClockWay, Phase, RosterProof, Status};
 use septet_protocol::{
     Identity, Peer, encode,
     leases::SUBLEASE,
-    mirror::{Challenge, Recency, Session, ToMirror, ToReplica, Voices, best_view},
+    mirror::{Challenge, Recency, Session, ToMirror, ToReplica, Troubles, Voices, best_view},
     pauses::PauseWatch,
     secondaries, status_of_view,
 };
@@ -236,6 +236,7 @@ impl Mirror {
             height: version.map_or(0, |it| it.height()),
             release: Some(env!("CARGO_PKG_VERSION").into()),
             secondaries: secondaries(self.node.meter.now()),
+            failing_secondaries: septet_server::failing_secondaries(),
             rate_limited: septet_server::rate_limited_lately(self.node.meter.now()),
             protocol: cluster.protocol,
             signature_lifetime_s: cluster.genesis.settings.signature_lifetime_s,
@@ -418,6 +419,7 @@ impl Mirror {
             asked_at = self.node.meter.now();
             let ask = self.state.with(|state| Some(state.session(port)?.ask(asked_at)));
             let report = (is_heartbeat && self.serves()).then(|| secondaries(asked_at));
+            let troubles = report.as_ref().and_then(|_| Troubles::of(&self.status()));
             let draw = || ctx.child("challenge").random();
             let challenge = self.state.with(|state| state.challenge(port, asked_at, draw));
             let has_renewed = std::mem::replace(&mut renews, self.wants_sublease(port, asked_at));
@@ -427,6 +429,7 @@ impl Mirror {
                 .into_iter()
                 .chain(wish)
                 .chain(report.map(ToReplica::Secondaries))
+                .chain(troubles.map(ToReplica::Troubles))
                 .chain(challenge);
             let tick = is_heartbeat.then(|| self.exposed.take_wanted_tick()).flatten();
             let limited = is_heartbeat.then(|| septet_server::rate_limited_lately(asked_at));

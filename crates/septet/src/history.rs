@@ -4,7 +4,7 @@ use crate::{
     older_sites,
     process::{note, say},
     show::warn_of_later_changes,
-    stamp::NO_PROOF,
+    stamp::no_proof,
     text::date,
     update::UNKNOWN,
 };
@@ -32,7 +32,8 @@ pub struct Options {
 pub fn run(Options { name, cluster }: Options) -> Result<ExitCode> {
     let cluster = Cluster::load(cluster)?;
     let name = crate::values::name_in(&name, &cluster.origin)?;
-    let (proven, is_current) = septet_client::current_changes(&cluster).context(NO_PROOF)?;
+    let (proven, is_current) =
+        septet_client::current_changes(&cluster).with_context(|| no_proof(&cluster))?;
     if proven.registrars.is_empty() {
         older_sites::refuse(&cluster, Level::V9)?;
     }

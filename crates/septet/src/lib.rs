@@ -35,6 +35,7 @@ mod roster;
 mod scout;
 mod scratch;
 pub mod show;
+mod silence;
 pub mod site;
 mod staging;
 pub mod stamp;

@@ -4,7 +4,7 @@ use crate::{
     older_sites,
     process::{log_to_stderr, note},
     show::warn_of_later_changes,
-    stamp::NO_PROOF,
+    stamp::no_proof,
     text::{date, for_terminal, record_text},
     update::UNKNOWN,
     values,
@@ -54,7 +54,8 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     log_to_stderr();
     let cluster = Cluster::load(cluster)?;
     let name = name.map(|it| values::name_in(&it, &cluster.origin)).transpose()?;
-    let (proven, is_current) = septet_client::current_changes(&cluster).context(NO_PROOF)?;
+    let (proven, is_current) =
+        septet_client::current_changes(&cluster).with_context(|| no_proof(&cluster))?;
     let (chain, registrars) = (&proven.chain, &proven.registrars);
     let named = |by: String| {
         let unknown = format!("no registrar has the name {by}");

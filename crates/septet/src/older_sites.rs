@@ -20,6 +20,19 @@ pub(crate) fn told<T>(told: Option<T>, sites: &Cluster, needed: Level, advice: &
     }
 }
 
+/// The same, where the sites have told nothing at all. The error is then the `failure` with its cause.
+pub(crate) fn heard<T>(
+    heard: Option<T>,
+    sites: &Cluster,
+    needed: Level,
+    failure: &str,
+) -> Result<T> {
+    match heard {
+        Some(heard) => Ok(heard),
+        None => told(None, sites, needed, &crate::silence::explain(failure, sites)),
+    }
+}
+
 fn refuse_by(reports: Vec<Option<Status>>, threshold: usize, needed: Level) -> Result<()> {
     let mut older = reports.into_iter().flatten().filter(|it| it.max_level < needed);
     let Some(Status { release, max_level, .. }) = older.nth(threshold - 1) else { return Ok(()) };

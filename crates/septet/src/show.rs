@@ -17,8 +17,7 @@ use septet_zone::{Claim, marks::Holder};
 use serde_json::json;
 use std::{path::PathBuf, process::ExitCode};
 
-pub(crate) const NO_PROOF_OF_NAMES: &str =
-    "no site proves what the names have: is this address in their export_to? See `septet status`";
+pub(crate) const NO_PROOF_OF_NAMES: &str = "no site proves what the names have";
 
 /// Which name, of which cluster.
 #[derive(Debug, clap::Args)]
@@ -44,7 +43,7 @@ pub fn run(Options { name, cluster, json }: Options) -> Result<ExitCode> {
     let name = crate::values::name_in(&name, &cluster.origin)?;
     let proven = NameReader::new(&cluster).current(&name);
     let (Proven { claim, registrars, names }, is_current) =
-        older_sites::told(proven, &cluster, Level::V10, NO_PROOF_OF_NAMES)?;
+        older_sites::heard(proven, &cluster, Level::V10, NO_PROOF_OF_NAMES)?;
     let found @ Found { name, owner, marks, records } = &names[0];
     let (name, owner) = (name.fmt_with_dot().to_string(), owner.map(|it| registrars.name_of(it)));
     let holds = Vec::from_iter(marks.holds.iter().map(Holder::as_str));

@@ -9,8 +9,9 @@ use std::{
 };
 
 /// Why neither a stamp nor what has changed since one can be had.
-pub(crate) const NO_PROOF: &str = "no site proves which names have changed. That takes an address \
-    in the sites' export_to: see `septet status`";
+pub(crate) fn no_proof(cluster: &Cluster) -> String {
+    crate::silence::explain("no site proves which names have changed", cluster)
+}
 
 /// Which cluster to ask.
 #[derive(Debug, clap::Args)]
@@ -24,6 +25,6 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     log_to_stderr();
     let cluster = Cluster::load(&options.cluster)?;
-    let changes = septet_client::recent_changes(&cluster).context(NO_PROOF)?;
+    let changes = septet_client::recent_changes(&cluster).with_context(|| no_proof(&cluster))?;
     writeln!(io::stdout(), "{}", changes.stamp()).context("cannot write the stamp")
 }

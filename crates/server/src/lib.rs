@@ -76,7 +76,8 @@ pub use crate::repeats::{REPEAT_WAIT, Repeatable, Repeats};
 pub use crate::respond::{OUTAGE, Response, Wait};
 use crate::room::Seats;
 pub use crate::secondaries::{
-    Journal, LastTransfer, Messages, Serials, TRANSFER_PROHIBITED, is_transferring, last_transfers,
+    Journal, LastTransfer, Messages, Serials, TRANSFER_PROHIBITED, failing_secondaries,
+    is_transferring, last_transfers,
 };
 pub use crate::sequencer::{Dated, Place, Sequencer, Stakes};
 pub use crate::settings::Settings;

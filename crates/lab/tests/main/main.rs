@@ -17,6 +17,7 @@ mod operators;
 mod raise;
 mod search;
 mod simulation;
+mod status;
 mod ticks;
 mod timekeeper;
 mod upgrade;

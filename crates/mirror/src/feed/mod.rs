@@ -38,7 +38,7 @@ use septet_ledger::{
 use septet_protocol::{
     Identity, encode,
     leases::Run,
-    mirror::{Header, Stamp, ToMirror, ToReplica},
+    mirror::{Header, Stamp, ToMirror, ToReplica, Troubles},
 };
 use septet_server::{Exposed, Served};
 use std::{
@@ -100,8 +100,10 @@ struct Admitted {
     card: MirrorCard,
     places: Mutex<Places>,
     budget: Budget,
-    /// When it last said that it serves, and the serial that was exposed then.
     rate_limited: Mutex<u32>,
+    /// The last that it has reported, and when.
+    troubles: Mutex<Option<(Duration, Troubles)>>,
+    /// When it last said that it serves, and the serial that was exposed then.
     last_served: Mutex<Option<(Duration, Option<u32>)>>,
     secondaries: Mutex<Vec<SecondaryStatus>>,
 }
@@ -122,6 +124,7 @@ impl Feed {
             budget: Budget::new(),
             last_served: Mutex::default(),
             rate_limited: Mutex::default(),
+            troubles: Mutex::default(),
             secondaries: Mutex::default(),
         };
         let mirrors = admitted.iter().map(admit).map(Arc::new).collect();
@@ -225,7 +228,12 @@ impl Feed {
     pub fn report(&self, status: &mut Status) {
         let of = |mirror: &Arc<Admitted>| {
             let (last_served, now) = (*mirror.last_served.lock(), self.node.meter.now());
+            let troubles = *mirror.troubles.lock();
+            let troubles = troubles.filter(|(at, _)| now < *at + MirrorStatus::REPORT_LIFETIME);
+            let Troubles { clock_failing, failing_secondaries } = troubles.unwrap_or_default().1;
             MirrorStatus {
+                clock_failing,
+                failing_secondaries: failing_secondaries.try_into().ok(),
                 name: mirror.card.name.clone(),
                 silent_ms: last_served.map(|(at, _)| now.saturating_sub(at).as_millis() as u64),
                 serial: last_served.and_then(|(_, serial)| serial),
@@ -346,6 +354,7 @@ async fn send_first(
             | ToReplica::Challenge(_)
             | ToReplica::TickAfter(_)
             | ToReplica::WantSublease
+            | ToReplica::Troubles(_)
             | ToReplica::RateLimited(_) => {
                 bail!("it sends a message out of turn")
             }

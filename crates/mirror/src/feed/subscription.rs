@@ -91,6 +91,9 @@ impl<'a> Subscription<'a> {
                 }
                 ToReplica::TickAfter(serial) => self.feed.exposed.want_tick_after(serial),
                 ToReplica::RateLimited(count) => *self.mirror.rate_limited.lock() = count,
+                ToReplica::Troubles(troubles) => {
+                    *self.mirror.troubles.lock() = Some((self.feed.node.meter.now(), troubles));
+                }
                 ToReplica::WantSublease => {
                     self.feed.exposed.want_sublease(self.feed.node.meter.now())
                 }

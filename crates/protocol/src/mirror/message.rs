@@ -7,7 +7,7 @@ use super::{
 };
 use crate::leases::Run;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_ledger::{RosterProof, SecondaryStatus, Warrant};
+use septet_ledger::{RosterProof, SecondaryStatus, Status, Warrant};
 use septet_server::{Denials, Outage, Served, Undecided, Unsealed, View};
 use septet_zone::{
     Name, Salt, Seal, Snapshot, ZoneKey,
@@ -50,6 +50,26 @@ pub enum ToReplica {
     WantSublease,
     /// As `Part`, where the mirror has nothing. The reply may be larger, and is packed.
     Whole(Prefix),
+    /// For the site's status. It is sent with the secondaries, for as long as there are any.
+    Troubles(Troubles),
+}
+
+/// What is wrong at a mirror that still answers queries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Troubles {
+    /// Its outside clock is down, or has missed a pause.
+    pub clock_failing: bool,
+    /// How many of its secondaries do not reply to NOTIFY, or keep another zone.
+    pub failing_secondaries: u8,
+}
+
+impl Troubles {
+    /// Those in a mirror's own `status`, if it has any.
+    pub fn of(status: &Status) -> Option<Self> {
+        let clock_failing = status.clock.is_some_and(|it| it.is_failing || it.has_missed_a_pause);
+        Some(Self { clock_failing, failing_secondaries: status.failing_secondaries })
+            .filter(|it| *it != Self::default())
+    }
 }
 
 /// From a replica.

@@ -24,7 +24,7 @@ mod subscriber;
 mod versions;
 mod voices;
 
-pub use message::{Cover, Header, Outlook, Stamp, ToMirror, ToReplica};
+pub use message::{Cover, Header, Outlook, Stamp, ToMirror, ToReplica, Troubles};
 pub use recency::{Challenge, Recency, Response};
 pub use session::{Breach, Session};
 pub use subscriber::{Bulletin, Delta, News, Subscriber};

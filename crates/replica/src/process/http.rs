@@ -62,6 +62,7 @@ pub struct Circumstances {
     pub born_s: Option<u64>,
     pub feed: Option<Arc<septet_mirror::Feed>>,
     pub archive: Arc<Archive>,
+    pub room: Option<septet_follower::store::Room>,
     pub recovery: Mutex<Option<String>>,
     /// The problems that the warden last reported.
     pub problems: Mutex<Vec<Problem>>,
@@ -71,6 +72,8 @@ struct Port {
     circumstances: Arc<Circumstances>,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
+    /// The only clients of its DNS port, if it is hidden.
+    audience: Option<Networks>,
     exports: Exports,
 }
 
@@ -99,6 +102,8 @@ impl Port {
         let mut status = Status { born_s: *born_s, recovery, ..self.replica.status() };
         status.problems.extend_from_slice(&problems.lock());
         status.secondaries = septet_protocol::secondaries(self.replica.node.meter.now());
+        status.disk_free_bytes = self.circumstances.room.as_ref().map(|it| it.free_bytes());
+        status.failing_secondaries = septet_server::failing_secondaries();
         status.rate_limited = septet_server::rate_limited_lately(septet_server::uptime());
         feed.iter().for_each(|feed| feed.report(&mut status));
         status.traffic.queries = septet_server::counts().by_code.iter().map(|(.., n)| n).sum();
@@ -110,14 +115,15 @@ pub async fn serve(
     hatch: Hatch,
     replica: Arc<Replica>,
     export_to: Vec<IpAddr>,
-    listed: Networks,
+    (listed, is_hidden): (Networks, bool),
     circumstances: Arc<Circumstances>,
 ) -> io::Result<()> {
     let signed = axum::middleware::from_fn_with_state(replica.clone(), super::signed::sign);
     let operators = super::operators::routes(replica.clone(), export_to.clone());
     let page = super::page::routes(replica.clone());
     let exports = Exports::default();
-    let port = Arc::new(Port { circumstances, replica, export_to, exports });
+    let audience = is_hidden.then(|| listed.clone());
+    let port = Arc::new(Port { circumstances, replica, export_to, audience, exports });
     let routes = Router::new()
         .route("/status", get(status).route_layer(signed.clone()))
         .route("/seal", get(seal))
@@ -244,8 +250,16 @@ async fn converse(stream: TcpStream, from: SocketAddr, routes: Router, slot: Arc
     .await;
 }
 
-async fn status(State(port): State<Arc<Port>>) -> impl IntoResponse {
-    status_reply(port.status())
+async fn status(
+    State(port): State<Arc<Port>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+) -> impl IntoResponse {
+    let is_unlisted = |audience: &Networks| !audience.contains(from.ip().to_canonical());
+    status_reply(Status {
+        is_hidden_from_asker: port.audience.as_ref().is_some_and(is_unlisted),
+        is_asker_a_stranger: !is_trusted(&port.replica, &port.export_to, from),
+        ..port.status()
+    })
 }
 
 /// The status pages of the other sites read this too.

@@ -97,7 +97,16 @@ impl Own {
             status.cannot_vote.is_none() && !status.has_withdrawn && !status.is_out_of_memory();
         let clock =
             |holds: fn(&ClockStatus) -> bool| status.clock.as_ref().map(holds).map(u64::from);
+        let silent_mirrors = status.mirrors.iter().filter(|it| !it.is_heard()).count();
+        let at_mirrors = status.mirrors.iter().filter_map(|it| it.failing_secondaries);
+        let failing_secondaries = at_mirrors.map(u8::from).chain([status.failing_secondaries]);
         let gauges = [
+            ("mirrors_silent", "Its mirrors that are down or refuse.", Some(silent_mirrors as u64)),
+            (
+                "secondaries_failing",
+                "Its own and its mirrors' secondaries that do not follow.",
+                Some(failing_secondaries.map(u64::from).sum()),
+            ),
             ("site", "This site's number.", Some(status.id.into())),
             ("incarnation", "This replica's number at its site.", Some(status.incarnation)),
             ("incarnation_birth_timestamp_seconds", "When it made its keys.", status.born_s),
@@ -132,6 +141,11 @@ impl Own {
                 "mass_changing_keys",
                 "Keys that have made a mass change in the last hour, or were refused one.",
                 Some(status.mass_changing_keys.into()),
+            ),
+            (
+                "disk_free_bytes",
+                "The room left for its data.",
+                status.disk_free_bytes.map(|it| it.min(i64::MAX as u64)),
             ),
             ("frozen", "1 if operators have frozen updates.", Some(status.frozen.into())),
             ("signature_lifetime_seconds", "How long an RRSIG is valid.", Some(lifetime_s.into())),

@@ -7,7 +7,7 @@ use super::{
     row::key_of,
     store::{Copies, Deed, Position, Side, Store},
 };
-use crate::{stamp::NO_PROOF, sync::WANTED};
+use crate::{stamp::no_proof, sync::WANTED};
 use anyhow::{Context, Result, ensure};
 use rayon::slice::ParallelSliceMut;
 use septet_client::Cluster;
@@ -154,7 +154,7 @@ pub(super) fn apply(changes: &Changes, own: Owner, copies: &mut Copies) -> Resul
 /// since each has its RRsets whole, and that reading is not older than the zone.
 pub(super) fn fetch(cluster: &Cluster, store: &mut Store) -> Result<Vec<Name>> {
     tracing::info!("fetching the cluster's zone");
-    let proven = septet_client::recent_changes(cluster).context(NO_PROOF)?;
+    let proven = septet_client::recent_changes(cluster).with_context(|| no_proof(cluster))?;
     let (stamp, chain) = (proven.stamp(), &proven.chain);
     let newest = chain.volumes().find(|it| !it.changes.is_empty());
     let last =
@@ -223,7 +223,8 @@ pub(super) fn find_authors(cluster: &Cluster, own: Owner, store: &mut Store) -> 
     let above = differing.iter().flat_map(|it| it.iter_suffixes().take_while(|it| *it != origin));
     let (mut names, mut authors) = (HashSet::<Name>::from_iter(above), Vec::new());
     if !names.is_empty() {
-        let mut proven = septet_client::recent_changes(cluster).context(NO_PROOF)?;
+        let mut proven =
+            septet_client::recent_changes(cluster).with_context(|| no_proof(cluster))?;
         let archive = septet_client::archive(cluster);
         proven.reach_back(Since::default(), &archive);
         if !proven.has_earlier_life {

@@ -24,7 +24,7 @@ mod transfer;
 use crate::{
     metrics_port::serve_metrics,
     process::log_to_stderr,
-    stamp::NO_PROOF,
+    stamp::no_proof,
     sync::{limits, plan::Sender},
 };
 use anyhow::{Context, Result, ensure};
@@ -154,7 +154,8 @@ pub fn run(options: Options) -> Result<()> {
 /// Whose `key` it is, with that registrar's number, and the names of all.
 fn identify(cluster: &Cluster, key: &RegistrarKey) -> Result<(Sender, Owner, Registrars)> {
     let signer = key.name().clone();
-    let registrars = septet_client::recent_changes(cluster).context(NO_PROOF)?.registrars;
+    let registrars =
+        septet_client::recent_changes(cluster).with_context(|| no_proof(cluster))?.registrars;
     let standing = operators::standing(cluster, &signer).with_context(|| {
         format!(
             "too few sites know a key with the name {}: see `septet status`",

@@ -221,7 +221,7 @@ impl Service {
             std::mem::replace(&mut state.chain_fails, matches!(reading, Reading::Unavailable));
         match reading {
             Reading::Unavailable if has_failed => {}
-            Reading::Unavailable => tracing::error!("{}", crate::stamp::NO_PROOF),
+            Reading::Unavailable => tracing::error!("{}", crate::stamp::no_proof(&self.cluster)),
             Reading::Broken => {
                 tracing::warn!("the cluster's changes do not lead on from those that were read");
                 state.backlog.enqueue(chain::fetch(&self.cluster, &mut self.store)?, now);

@@ -19,7 +19,6 @@ use std::path::{Path, PathBuf};
 const OVERHEAD_BYTES: usize = 512;
 const PREVIEWS_AT_ONCE: usize = 24;
 const REFUSED: &str = "the sites would refuse this order";
-const ADVICE: &str = "check --cluster, that the sites serve and run this release, and that this machine is in their export_to";
 
 /// How the sites are asked what an order would do.
 #[derive(Debug, Default, clap::Args)]
@@ -69,8 +68,7 @@ fn checked(
 ) -> Result<Preview> {
     // Below level 9 a preview has another layout.
     let needed = if let Action::LimitRedirections { .. } = action { Level::V10 } else { Level::V9 };
-    let advice = format!("too few sites have checked this order: {ADVICE}");
-    older_sites::told(preview, sites, needed, &advice)
+    older_sites::heard(preview, sites, needed, "too few sites have checked this order")
 }
 
 fn bind_list(sites: &septet_client::Cluster, parts: Vec<Part>) -> Result<Vec<Action>> {
@@ -107,7 +105,8 @@ fn action(cluster: &Cluster, sites: &septet_client::Cluster, mut wish: Wish) -> 
     match wish {
         Wish::RetireKey { tag, ds_ttl, parent_ds } => {
             let keys = zone_keys(sites, cluster);
-            let keys = keys.with_context(|| format!("no site has shown its keys: {ADVICE}"))?;
+            let keys =
+                keys.with_context(|| crate::silence::explain("no site has shown its keys", sites))?;
             parent::check(parent_ds.as_deref(), &cluster.origin, (tag, ds_ttl), &keys)?;
         }
         Wish::Thaw if older_sites::refuse(sites, Level::V10).is_err() => note(

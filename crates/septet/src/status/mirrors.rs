@@ -5,8 +5,6 @@ use crate::text::printable;
 use septet_ledger::{MirrorCard, MirrorStatus, SecondaryStatus, Site, Status};
 use serde::Serialize;
 
-/// A mirror says ten times a second that it serves. One that has not for this long is taken to be down.
-const SILENT_MS: u64 = 2_000;
 /// The rate limit bites once it has held back so many replies in one to two minutes.
 const MANY_LIMITED: u64 = 1_000;
 /// More are only counted.
@@ -19,6 +17,7 @@ pub struct Downstream {
     mirrors: Vec<MirrorStatus>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     secondaries: Vec<SecondaryStatus>,
+    failing_secondaries: u8,
     rate_limited: u32,
 }
 
@@ -26,18 +25,22 @@ impl Downstream {
     pub fn of(report: &Status) -> Self {
         let is_named = |it: &&MirrorStatus| MirrorCard::check_name(&it.name).is_ok();
         let mirrors = report.mirrors.iter().filter(is_named).cloned().collect();
-        Self { mirrors, secondaries: report.secondaries.clone(), rate_limited: report.rate_limited }
+        let &Status { failing_secondaries, rate_limited, .. } = report;
+        Self { mirrors, secondaries: report.secondaries.clone(), failing_secondaries, rate_limited }
     }
 
-    fn silent(&self) -> impl Iterator<Item = &MirrorStatus> {
-        self.mirrors.iter().filter(|it| !is_heard(it))
+    /// The mirrors of which this `holds`, if there are any.
+    fn names(&self, holds: fn(&MirrorStatus) -> bool) -> Option<String> {
+        let mut all = self.mirrors.iter().filter(|it| holds(it)).map(|it| it.name.as_str());
+        let names = Vec::from_iter(all.by_ref().take(MAX_NAMES));
+        (!names.is_empty()).then(|| names.join(", ") + all.next().map_or("", |_| " and more"))
     }
 
     /// For the screen. The site serves `serial`.
     pub fn lines(&self, site: Site, serial: Option<u32>) -> Vec<String> {
         let lag =
             |theirs: u32| serial.map_or(0, |own| own.wrapping_sub(theirs).cast_signed().max(0));
-        let heard = || self.mirrors.iter().filter(|it| is_heard(it));
+        let heard = || self.mirrors.iter().filter(|it| it.is_heard());
         let worst = heard().filter_map(|it| it.serial.map(lag)).max();
         let worst = worst.map(|it| format!(", at most {it} serials behind")).unwrap_or_default();
         let (linked, all) = (heard().count(), self.mirrors.len());
@@ -52,27 +55,39 @@ impl Downstream {
     }
 
     pub fn finding(&self, site: Site) -> Option<(Health, String)> {
-        let names = Vec::from_iter(self.silent().take(MAX_NAMES).map(|it| it.name.as_str()));
-        let more = self.silent().nth(MAX_NAMES).map_or("", |_| " and more");
+        let names = self.names(|it| !it.is_heard())?;
         let advice = format!(
-            "Site {site} does not hear its mirrors {}{more}: they are down, or refuse queries. Read mirror.log and site.log there, and see docs/mirrors.md.",
-            names.join(", ")
+            "Site {site} does not hear its mirrors {names}: they are down, or refuse queries. Read mirror.log and site.log there, and see docs/mirrors.md."
         );
-        (!names.is_empty()).then_some((Health::Warning, advice))
+        Some((Health::Warning, advice))
+    }
+
+    /// About the mirrors' clocks, and the secondaries.
+    pub fn troubles(&self, site: Site) -> [Option<(Health, String)>; 3] {
+        let clocks = self.names(|it| it.clock_failing).map(|names| format!(
+            "Answers are slow at site {site}'s mirrors {names}: the timekeeper or other outside clock is down, or has missed a pause. Read mirror.log there, and see docs/mirrors.md."
+        ));
+        let silence = |primary: String, log: &str| {
+            format!(
+                "A secondary of {primary} does not reply to NOTIFY, or keeps another serial. {log} there says which, and has its address. See docs/secondaries.md."
+            )
+        };
+        let own =
+            (self.failing_secondaries > 0).then(|| silence(format!("site {site}"), "site.log"));
+        let of_mirrors = self.names(|it| it.failing_secondaries.is_some());
+        let of_mirrors =
+            of_mirrors.map(|it| silence(format!("site {site}'s mirrors {it}"), "mirror.log"));
+        [clocks, own, of_mirrors].map(|advice| Some((Health::Warning, advice?)))
     }
 
     pub fn rate_limit_finding(&self, site: Site) -> Option<(Health, String)> {
-        let at_mirrors = self.mirrors.iter().filter(|it| is_heard(it)).map(|it| it.rate_limited);
+        let at_mirrors = self.mirrors.iter().filter(|it| it.is_heard()).map(|it| it.rate_limited);
         let count: u64 = at_mirrors.chain([self.rate_limited]).map(u64::from).sum();
         let advice = format!(
             "The rate limit of site {site} or its mirrors has dropped or truncated {count} replies in the last two minutes. Their logs name an address. If that is a real resolver, exempt it: see docs/serving.md."
         );
         (count > MANY_LIMITED).then_some((Health::Warning, advice))
     }
-}
-
-fn is_heard(mirror: &MirrorStatus) -> bool {
-    mirror.silent_ms.is_some_and(|ms| ms < SILENT_MS)
 }
 
 #[cfg(test)]
@@ -86,6 +101,7 @@ mod tests {
             silent_ms,
             serial,
             rate_limited: 600,
+            ..MirrorStatus::default()
         };
         let mirrors = [
             ("a", Some(5), Some(u32::MAX)),

@@ -14,7 +14,7 @@ pub mod summary;
 mod survey;
 
 use crate::{
-    process::{note, now_s, say},
+    process::{note, say},
     text::list,
 };
 use anyhow::{Result, ensure};
@@ -51,9 +51,8 @@ pub fn run(options: Options) -> Result<ExitCode> {
     };
     // A guard may add to this memory. What it adds after the sites were asked, they can rightly lack.
     let (earlier, opened) = options.rollback.open(&cluster);
-    // The date comes first, since a silent site delays the end of the survey.
-    let now_s = now_s();
-    let (Survey { reports, seals, without_dns, .. }, moved) = Survey::following_moves(&mut cluster);
+    let (Survey { asked_s, reports, seals, without_dns, .. }, moved) =
+        Survey::following_moves(&mut cluster);
     let (rollback, mut remarks) =
         check_for_rollback(&options.rollback, &cluster, (earlier.stored_height(), opened), seals);
     if !moved.is_empty() {
@@ -65,7 +64,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         );
         remarks.push((Health::Warning, advice));
     }
-    let mut summary = Summary::new(&cluster, &reports, &without_dns, now_s, rollback, remarks);
+    let mut summary = Summary::new(&cluster, &reports, &without_dns, asked_s, rollback, remarks);
     if summary.braked_keys > 0 {
         summary.advice.extend(brake::details(&septet_client::operators::braked(&cluster)));
     }

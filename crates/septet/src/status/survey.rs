@@ -20,6 +20,8 @@ const HANDOVER_PAUSE: Duration = Duration::from_millis(100);
 
 /// What the sites have shown.
 pub(super) struct Survey {
+    /// This machine's date when it asked them. A silent site delays the survey's end.
+    pub asked_s: u64,
     /// In the order of the cluster's replicas.
     pub reports: Vec<Option<Report>>,
     pub seals: Vec<(Site, SealedPauses)>,
@@ -51,6 +53,7 @@ impl Survey {
     }
 
     fn of(cluster: &Cluster) -> Self {
+        let asked_s = crate::process::now_s();
         thread::scope(|scope| {
             let seals = scope.spawn(|| septet_client::seals(cluster));
             let roster = scope.spawn(|| septet_client::operators::newest_roster(cluster));
@@ -60,6 +63,7 @@ impl Survey {
             }));
             let (reporters, reports) = Reporters::ask(cluster);
             Self {
+                asked_s,
                 reports: past_handovers(reports, |index| {
                     thread::sleep(HANDOVER_PAUSE);
                     reporters.ask_again(index)

@@ -20,7 +20,7 @@ pub(crate) mod zone;
 use crate::{
     process::{log_to_stderr, note, say},
     progress::Progress,
-    stamp::NO_PROOF,
+    stamp::no_proof,
     update::{REFUSED, SAVED, UNKNOWN},
 };
 use age::Later;
@@ -205,7 +205,7 @@ fn make_plan(
         true => None,
         false => {
             let changes = septet_client::last_changes(cluster, &claim).with_context(|| {
-                format!("{NO_PROOF}. If no update has been sent since the files' data was read, add --undo-later-changes")
+                format!("{}. If no update has been sent since the files' data was read, add --undo-later-changes", no_proof(cluster))
             })?;
             proven = Some(((changes.stamp().changes, changes.claim), Instant::now()));
             Some(Later::new(changes, &files.ages, options.lag, &septet_client::archive(cluster))?)

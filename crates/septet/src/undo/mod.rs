@@ -11,7 +11,7 @@ use crate::{
     process::{log_to_stderr, say},
     progress::Progress,
     show::NO_PROOF_OF_NAMES,
-    stamp::NO_PROOF,
+    stamp::no_proof,
     sync::{
         CHANGED_LATER,
         change::Change,
@@ -125,7 +125,8 @@ pub fn run(options: Options) -> Result<ExitCode> {
 }
 
 fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Plan, LastChanges)> {
-    let (proven, is_current) = septet_client::current_changes(cluster).context(NO_PROOF)?;
+    let (proven, is_current) =
+        septet_client::current_changes(cluster).with_context(|| no_proof(cluster))?;
     ensure!(
         is_current,
         "too few sites vouch that their changes are the newest: see `septet status`"
@@ -148,7 +149,7 @@ fn make_plan(options: &Options, cluster: &Cluster, signer: &Name) -> Result<(Pla
     for (done, batch) in names.chunks(MAX_NAMES).enumerate() {
         progress.show("reading the names", Some((done * MAX_NAMES) as f64 / names.len() as f64));
         let now =
-            older_sites::told(reader.read(batch, is_new), cluster, Level::V10, NO_PROOF_OF_NAMES)?;
+            older_sites::heard(reader.read(batch, is_new), cluster, Level::V10, NO_PROOF_OF_NAMES)?;
         for (name, found) in batch.iter().zip(&now.names) {
             let (trail, shown) = (&trails[name], name.fmt_with_dot());
             // A name inside another is free, and can come back only if that one goes.

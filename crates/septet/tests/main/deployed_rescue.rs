@@ -30,7 +30,7 @@ fn send(from: &Host, files: &str, to: &[&Host]) {
     to.iter().for_each(|host| drop(host.home.shell(&format!("cp {post}* ."))));
 }
 
-/// The table of docs/deploy.md. `visitors` reach the HTTP port.
+/// The table of docs/deploy.md. The `sites` and the `visitors` reach the HTTP port.
 fn raise_firewall(site: &Host, sites: &[Host], visitors: &[&Host]) {
     let visitors = Vec::from_iter(visitors.iter().map(|it| it.address())).join(", ");
     let sites = Vec::from_iter(sites.iter().map(Host::address)).join(", ");
@@ -38,7 +38,7 @@ fn raise_firewall(site: &Host, sites: &[Host], visitors: &[&Host]) {
         "nft 'add table inet wall; add chain inet wall in {{ type filter hook input priority 0; }}
          add rule inet wall in iif lo accept
          add rule inet wall in tcp dport 5320-5323 ip saddr != {{ {sites} }} drop
-         add rule inet wall in tcp dport 5380 ip saddr != {{ {visitors} }} drop'"
+         add rule inet wall in tcp dport 5380 ip saddr != {{ {sites}, {visitors} }} drop'"
     ));
 }
 
@@ -120,6 +120,9 @@ fn two_of_four_deployed_sites_renew_the_signatures_and_found_the_cluster_again()
     let (survivors, mirror) = ([&sites[0], &sites[1]], Host::boot("site", "nic", MIRROR));
     sites.iter().for_each(|site| raise_firewall(site, sites, &[founder]));
     follow_guide(&hosts, &large_zone());
+    // Bug H39.
+    send(founder, "cluster.json", &[&sites[3]]);
+    sites[3].run("septet stamp --cluster cluster.json");
     move_key_into_token(&sites[0]);
     hide_behind(&mirror, &sites[0], [registrar, founder, resolver]);
     keep_zone_in_segments(&sites[1]);

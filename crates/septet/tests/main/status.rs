@@ -2,7 +2,9 @@
 
 use septet::status::summary::{Health, Summary};
 use septet_client::{Cluster, ReplicaEntry};
-use septet_ledger::{CannotVote, Level, Phase, Problem, ProblemKind, Protocol, Status};
+use septet_ledger::{
+    CannotVote, Level, MirrorStatus, Phase, Problem, ProblemKind, Protocol, Status,
+};
 
 const DAY_S: u64 = 86_400;
 
@@ -431,4 +433,24 @@ fn a_site_at_its_memory_limit_is_a_fault() {
     let stopped = with(3, |report| report.memory_percent = 100);
     assert_eq!((stopped.health, stopped.updates_wait), (Health::Critical, true));
     assert!(stopped.to_string().contains("memory_mb"), "{stopped}");
+}
+
+/// Bug H42.
+#[test]
+fn a_silent_secondary_and_a_mirrors_failing_clock_are_warnings() {
+    let warning = |change: &dyn Fn(&mut Status)| {
+        let summary = with(1, change);
+        assert_eq!((summary.health, summary.faults_to_spare), (Health::Warning, 2));
+        summary.advice.concat()
+    };
+    assert!(
+        warning(&|it| it.failing_secondaries = 1).starts_with("A secondary of site 7 does not")
+    );
+    let heard = MirrorStatus { name: "ams".into(), silent_ms: Some(0), ..MirrorStatus::default() };
+    let slow = MirrorStatus { clock_failing: true, ..heard.clone() };
+    assert!(warning(&|it| it.mirrors = vec![slow.clone()]).contains("mirrors ams: the timekeeper"));
+    let primary = MirrorStatus { failing_secondaries: 1.try_into().ok(), ..heard };
+    assert!(
+        warning(&|it| it.mirrors = vec![primary.clone()]).contains("mirrors ams does not reply")
+    );
 }

@@ -10,6 +10,7 @@ pub mod notify;
 mod roll;
 mod serials;
 mod transfer;
+mod watch;
 
 use std::io;
 use std::net::IpAddr;
@@ -29,7 +30,7 @@ use self::history::History;
 pub use self::journal::Journal;
 pub use self::messages::Messages;
 use self::notify::Target;
-pub use self::roll::{LastTransfer, Sending, is_transferring, last_transfers};
+pub use self::roll::{LastTransfer, Sending, failing_secondaries, is_transferring, last_transfers};
 pub use self::serials::Serials;
 pub use self::transfer::Transfer;
 use crate::front::Incoming;

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 use domain::base::iana::{Opcode, Rcode, Rtype};
 use domain::base::{Message, MessageBuilder};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use septet_zone::Name;
 use septet_zone::answer::UDP_REPLY_BYTES;
 use tokio::net::UdpSocket;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Primary;
+use super::{Primary, roll::Failing, watch};
 use crate::tsig::{Key, Signer};
 use crate::{Exposed, Served, View, uptime};
 
@@ -30,6 +30,8 @@ const REPLY_LIMIT: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
 /// An idle zone then has 14 reminders on its first day, and one on its second.
 const FIRST_REMINDER: Duration = Duration::from_secs(4);
+/// A secondary counts as silent once so many in a row have had no reply. One may just be lost.
+const SILENT_AFTER: u32 = 2;
 const TRIM_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Target {
@@ -41,7 +43,8 @@ pub struct Target {
 /// Never ends.
 pub async fn run(primary: Arc<Primary>, exposed: Exposed) {
     let notifying = join_all(primary.targets.iter().map(|target| target.follow(&exposed)));
-    join(notifying, trim(&primary, &exposed)).await;
+    let watching = join_all(primary.targets.iter().map(|target| watch::run(target, &exposed)));
+    join3(notifying, watching, trim(&primary, &exposed)).await;
 }
 
 async fn trim(primary: &Arc<Primary>, exposed: &Exposed) -> Infallible {
@@ -55,7 +58,7 @@ async fn trim(primary: &Arc<Primary>, exposed: &Exposed) -> Infallible {
 }
 
 /// The version that a refresh would get now. In an outage a secondary gets none.
-fn on_offer(view: &View, now: Duration) -> Option<&Served> {
+pub(super) fn on_offer(view: &View, now: Duration) -> Option<&Served> {
     // A mirror's lease always lies a little in the past.
     let has_lease = view.has_lease(now.saturating_sub(view.wait_limit)) && !view.cut_off;
     view.exposed.as_deref().filter(|_| has_lease)
@@ -102,6 +105,7 @@ impl Schedule {
 impl Target {
     async fn follow(&self, exposed: &Exposed) -> Infallible {
         let (mut schedule, mut was_failing) = (Schedule::default(), false);
+        let (mut unanswered, mut silent) = (0_u32, None);
         loop {
             sleep(NOTIFY_PAUSE).await;
             let zone = |it: &Served| (it.snapshot.origin().clone(), it.serial());
@@ -110,6 +114,8 @@ impl Target {
             let Some(origin) = origin.filter(|_| is_due) else { continue };
             let result = self.notify(&origin).await;
             schedule.note(result.as_ref().ok().copied(), uptime());
+            unanswered = if result.is_ok() { 0 } else { unanswered.saturating_add(1) };
+            silent = (unanswered >= SILENT_AFTER).then(|| silent.unwrap_or_else(Failing::begin));
             let result = result.and_then(|rcode| match rcode {
                 Rcode::NOERROR => Ok(()),
                 _ => Err(io::Error::other(format!("it replied {rcode}"))),

@@ -12,6 +12,7 @@ const MAX_SECONDARIES: usize = 64;
 static ROLL: Mutex<Vec<(IpAddr, LastTransfer)>> = Mutex::new(Vec::new());
 
 static RUNNING: AtomicUsize = AtomicUsize::new(0);
+static FAILING: AtomicUsize = AtomicUsize::new(0);
 
 /// Counts a transfer as running, for as long as it is held.
 pub struct Sending(());
@@ -32,6 +33,28 @@ impl Drop for Sending {
 /// Whether any AXFR or IXFR is being sent.
 pub fn is_transferring() -> bool {
     RUNNING.load(Relaxed) > 0
+}
+
+/// Counts a secondary as failing, for as long as it is held.
+pub(super) struct Failing(());
+
+impl Failing {
+    pub fn begin() -> Self {
+        FAILING.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for Failing {
+    fn drop(&mut self) {
+        FAILING.fetch_sub(1, Relaxed);
+    }
+}
+
+/// How many of the secondaries in `notify` do not reply to it, or keep another zone. Each process asks
+/// all when it starts, and so needs no word from its predecessor.
+pub fn failing_secondaries() -> u8 {
+    FAILING.load(Relaxed).try_into().unwrap_or(u8::MAX)
 }
 
 /// The last whole AXFR or IXFR to one address. A status is public, so this leaves the address out.

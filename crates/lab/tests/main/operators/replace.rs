@@ -326,3 +326,18 @@ fn a_survivor_that_missed_a_move_denies_no_saved_name() {
     let _servers = [new.at(1), new].map(|it| it.spawn("site run --dir $DIR"));
     assert!(!second_founding::denies(&cluster, 1, "first"), "it denies a saved name");
 }
+
+/// Bug H47. The old machine's silent DNS port keeps the first round of questions open for 3 s.
+#[test]
+fn a_status_with_the_old_cluster_file_shows_no_skew() {
+    let cluster = Cluster::builder().sites(4).no_restart().args(["--refresh", "off"]).start();
+    let (shell, ports) = (Shell::of(&cluster), Ports::reserve().unwrap());
+    let new = approved(&shell, 1, &ports);
+    new.succeed(&submit());
+    cluster.pause(1);
+    let _warden = move_in(&new, 1);
+    wait_until("a site's date is that of this machine", || {
+        let printed = shell.run("status --cluster cluster.json").1;
+        printed.contains("have moved") && [" +0s", " +1s"].iter().any(|it| printed.contains(it))
+    });
+}

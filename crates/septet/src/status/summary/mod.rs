@@ -163,11 +163,17 @@ impl Summary {
         let heeded = Vec::from_iter(reports.iter().map(|report| {
             report.as_ref().filter(|it| it.is_genuine || !can_verify).map(|it| it.status.clone())
         }));
+        let is_hidden = |site: &Site| {
+            let mut own = sites().filter(|(entry, _)| entry.id == *site).filter_map(|it| it.1);
+            own.any(|it| it.is_genuine && it.status.is_hidden_from_asker)
+        };
+        let (hidden, without_dns): (Vec<Site>, Vec<Site>) =
+            without_dns.iter().copied().partition(is_hidden);
         let witnesses = Witnesses {
             reports: (cluster.replicas.iter().zip(&heeded))
                 .filter_map(|(entry, report)| Some((entry.id, report.as_ref()?)))
                 .collect(),
-            without_dns,
+            without_dns: &without_dns,
             threshold: cluster.threshold(),
             dates: Dates::new(&heeded, now_s),
         };
@@ -187,10 +193,16 @@ impl Summary {
         };
         let other_key = "The sites sign with another key than the cluster file's, so nothing \
                          validates under that one: check the file, and the DS at the parent.";
+        let unchecked = format!(
+            "Sites {} are hidden from this machine, so their DNS ports could not be checked: add its \
+             address to their priority_clients, or run this at one that is listed.",
+            list(&hidden)
+        );
         let doubts = [
             (witnesses.reached(has_other_key) == Some(true))
                 .then(|| (Health::Critical, other_key.into())),
             (faults_to_spare < by_count).then(|| (Health::Warning, skew.into())),
+            (!hidden.is_empty()).then_some((Health::Warning, unchecked)),
         ];
         let is_many = |holds: fn(&Row) -> bool| {
             replicas.iter().filter(|row| holds(row)).count() >= witnesses.threshold
@@ -299,6 +311,7 @@ impl Summary {
             own.into_iter()
                 .chain(row.problem_findings())
                 .chain([row.downstream.finding(row.id), row.downstream.rate_limit_finding(row.id)])
+                .chain(row.downstream.troubles(row.id))
         });
         let findings = witnesses.dates.findings().into_iter().chain(of_zone);
         let findings = findings
