@@ -900,6 +900,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug H49](bug-h49-waits-add-up.md): the waits of one name's updates add up.
 - [Bug K4](bug-k4-overtaken-outcome.md): `nsupdate` was told an outcome that another program had overtaken.
 - [Bugs 31 and 102, continued](bug-31-precedence.md): an update can say what it follows and reserves.
+- [Bug 2260](bug-2260-a-chain-times-out.md): a chain of updates to a large delegation timed out.
+- [Bug 2261](bug-2261-a-load-at-a-limit-crawls.md): beyond a limit, a pipeline got one outcome a round.
+- [Bug 2262](bug-2262-reserved-bytes-slow-a-load.md): reserved bytes slowed a load that fitted its quota.
 - [Bug 773](bug-773-loans.md): one registrar took all memory that a site lends.
 - [Bug K13](bug-k13-mirror-never-learns-of-a-pause.md): a mirror never learnt of a pause that it had missed.
 - [Bug K89](bug-k89-vote-not-on-disk.md): an engine sent votes that its journal no longer had.

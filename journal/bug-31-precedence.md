@@ -25,5 +25,6 @@ A load of 20,000 unrelated updates took 4.9 and 4.7 s, against 4.3 and 4.5 s bef
 
 ## What remains
 
+A pipeline [no longer reserves bytes](bug-2262-reserved-bytes-slow-a-load.md).
 Nobody can add the option to bytes that are signed already, and a guard must make the same bytes of one TSIG message. So stock clients and `Client::submit` are as before, and the expected failures of 31 and 102 stay, since they sign without it.
 If a later update passes while there is room for both, and another sender then takes that room, the earlier one is refused. A deletion that passes a creation can make room for it. Near its own quota a pipeline still sends one update a round.

@@ -92,9 +92,10 @@ impl Pipeline {
                 return Finished { outcome: None, receipt: None, _room: Some(room) };
             };
             let _room = this.0.window.note_outcome(room, took);
+            let was_prompt = this.0.window.is_prompt(took);
             match outcome {
                 Outcome::Unknown { .. } => this.stop(),
-                _ => turn.finish(receipt.as_ref().and_then(Receipt::room)).await,
+                _ => turn.finish(was_prompt, receipt.as_ref().and_then(Receipt::room)).await,
             }
             Finished { outcome: Some(outcome), receipt, _room }
         }

@@ -53,6 +53,11 @@ impl Window {
         room.expect("the semaphore is never closed")
     }
 
+    /// Whether an outcome that came so long `after` its update was sent shows that more may be open.
+    pub fn is_prompt(&self, after: Duration) -> bool {
+        after <= self.prompt
+    }
+
     /// The update in `room` got its outcome so long after it was sent. Gives the room that it keeps.
     pub fn note_outcome(&self, room: Room, after: Duration) -> Option<Room> {
         let cost_us = room.num_permits() as i32;
@@ -61,9 +66,9 @@ impl Window {
             let resized = |size_us: u32| size_us.checked_add_signed(by_us).filter(allowed);
             self.size_us.fetch_update(Relaxed, Relaxed, resized).is_ok()
         };
-        if after <= self.prompt && resize(cost_us) {
+        if self.is_prompt(after) && resize(cost_us) {
             self.free_us.add_permits(room.num_permits());
-        } else if after > self.prompt && resize(-cost_us) {
+        } else if !self.is_prompt(after) && resize(-cost_us) {
             room.forget();
             return None;
         }

@@ -248,10 +248,10 @@ impl Budget {
         let mut gauge = (redirections > 0).then(|| gauge.get_or_insert_with(read));
         if let Some(reserve) = reserve {
             let at_brake = || deletions_left(|key| books.get(key), (*owner, tallies), steady_ms);
-            let wanted = redirections + i64::from(reserve.redirections);
+            let fits_gauge = |wanted| gauge.as_ref().is_none_or(|it| it.has_room_for(wanted));
             Refusal::OutOfTurn.unless(
-                (net_deletions <= 0 || net_deletions + i64::from(reserve.deletions) <= at_brake())
-                    && gauge.as_ref().is_none_or(|it| it.has_room_for(wanted)),
+                !Reserve::is_needed(net_deletions, reserve.deletions, |it| it <= at_brake())
+                    && !Reserve::is_needed(redirections, reserve.redirections, fits_gauge),
             )?;
         }
         let is_refused = gauge.as_mut().is_some_and(|it| it.refuses(books, redirections));

@@ -170,8 +170,8 @@ impl Rounds {
         let (left, reserve) = (self.room - self.saved.len(), precedence.reserve.redirections);
         let outcome = match number {
             _ if !precedence.follows.iter().all(has_had_turn) => refused(Refusal::OutOfTurn),
-            Some(_) if reserve > 0 && left <= reserve as usize => refused(Refusal::OutOfTurn),
             Some(_) if left == 0 => refused(Refusal::OverQuota),
+            Some(_) if left <= reserve as usize => refused(Refusal::OutOfTurn),
             _ => SAVED,
         };
         self.saved.extend(number.filter(|_| outcome == SAVED));

@@ -288,11 +288,11 @@ impl Run<'_> {
             self.read_budget(owner);
             let budget = &self.budgets[&owner];
             let bytes = budget.charge_for(growth);
-            let leaves = |it: Reserve| budget.has_room_for(&self.pool, bytes + i64::from(it.bytes));
-            if bytes > 0 && !reserve.is_none_or(leaves) {
+            let fits = |bytes| budget.has_room_for(&self.pool, bytes);
+            if reserve.is_some_and(|it| Reserve::is_needed(bytes, it.bytes, fits)) {
                 return Some(Err(Refusal::OutOfTurn));
             }
-            if !budget.has_room_for(&self.pool, bytes) {
+            if !fits(bytes) {
                 return (!budget.is_held_by(&self.pool)).then_some(Err(Refusal::OverQuota));
             }
         }

@@ -3,6 +3,7 @@
 //! A hostile site can have open updates executed in any order. **Rule:** an update that comes before one
 //! which it follows, or would take the room that it reserves for earlier ones, is refused as
 //! [out of turn](Refusal::OutOfTurn). That has no effect, so its sender can sign it again.
+//! One that does not fit a limit anyway takes no room, so it gets that limit's refusal.
 //! `docs/updates.md` gives the format.
 
 use super::{Refusal, Request};
@@ -27,6 +28,13 @@ pub struct Reserve {
     pub deletions: u32,
     /// At a limit on redirections.
     pub redirections: u32,
+}
+
+impl Reserve {
+    /// Whether `wanted` `fits` a limit only by taking of what is `reserved` there.
+    pub(crate) fn is_needed(wanted: i64, reserved: u32, fits: impl Fn(i64) -> bool) -> bool {
+        wanted > 0 && !fits(wanted + i64::from(reserved)) && fits(wanted)
+    }
 }
 
 /// Names an update as the remembered outcomes do. The default names none that can have one.

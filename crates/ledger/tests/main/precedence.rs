@@ -91,14 +91,17 @@ fn a_hostile_leader_cannot_choose_the_update_that_fits_a_limit_which_has_just_fi
         let bytes = request(&first).most_growth_bytes() as u32;
         let reserve = Reserve { bytes, deletions: 1, redirections: 1 };
         let behind = Precedence { reserve, follows: Vec::new() }.encode();
-        let [second, with_room] =
-            [(); 2].map(|()| with_option(&log, &lines.replace('#', "2"), &behind));
+        let [second, with_room, too_late] =
+            [(); 3].map(|()| with_option(&log, &lines.replace('#', "2"), &behind));
         order(&mut log, limit).unwrap();
         run(&mut log, &[&second, &first]);
         assert_eq!([&first, &second].map(|it| outcome(&log, it)), [SAVED, OUT_OF_TURN], "{lines}");
         let alone = following(&log, &lines.replace('#', "2"), &[]);
         run(&mut log, &[&alone]);
         assert_eq!(outcome(&log, &alone), Some(Err(refusal)));
+        // Bug 2261: with no room left, a reserve does not put the refusal off.
+        run(&mut log, &[&too_late]);
+        assert_eq!(outcome(&log, &too_late), Some(Err(refusal)));
 
         let mut far_from_limits = Log::serving(1, 3);
         run(&mut far_from_limits, &[&with_room]);

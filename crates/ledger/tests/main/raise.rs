@@ -55,9 +55,9 @@ fn a_stored_raise_to_level_9_leaves_the_turns_and_the_next_raise_changes_only_wh
     let origin = &log.cluster.origin;
     assert_eq!(at_10.revision(origin), at_9.revision(origin));
     assert_eq!(at_10.zone.root(), at_9.zone.root());
-    // The progress, the turns, the seats and the members of the pool.
-    let changed = Vec::from_iter(at_9.books.diff(&at_10.books).map(|(key, _)| key[0]));
-    assert_eq!(changed, [0, 0x48, 0x49, 0x6d]);
+    // The progress, the turns, the seats and the pool's count of members. Its sum is at [0x6d, 0].
+    let changed = Vec::from_iter(at_9.books.diff(&at_10.books).map(|(key, _)| [key[0], key[1]]));
+    assert_eq!(changed, [[0, 0], [0x48, 0], [0x49, 0], [0x6d, 1]]);
     assert!(log.post([to_level_9]).is_none() && log.progress().level == Level::V10);
 }
 
