@@ -933,6 +933,9 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2228](bug-2228-sync-restores-nothing-of-a-held-name.md): `sync` restored nothing of a name that was held after the export.
 - [Bug 2229](bug-2229-voting-keys-outlive-rescue-erase.md): a running survivor kept its voting keys after `rescue erase`.
 - [Bug 2230](bug-2230-registrar-named-dash.md): a registrar called `-` spoiled all backups.
+- [Bug 2265](bug-2265-late-first-uptime.md): a rebooted site's first uptime came too late to refute a step.
+- [Bug 2266](bug-2266-late-tick.md): the serial ticked over 400 ms late.
+- [Bug 2267](bug-2267-straggler-scene.md): a test set its scene only by luck.
 - [Bug 2116](bug-2116-timekeeper-that-keeps-leaping.md): a timekeeper that kept leaping ended all leases.
 - [Bug 2117](bug-2117-mirror-ages-seals-by-a-raw-clock.md): a mirror that had run for weeks took every seal for an old one.
 - [Bug 2118](bug-2118-parallel-updates-went-one-by-one.md): between near sites, parallel updates went one at a time.

@@ -52,6 +52,6 @@ twelfth block after the last fault. Seven are over by the fifteenth, which is 4.
 
 - A stall that a step back hides is shown by idle blocks, and sites that have seen it vote for no others. A leader that has not seen it, since it was rebooted, therefore loses its place to one that has.
 - A site whose link to the leader is cut finds that the leader censors.
-- The steady time moves in steps of about 250 ms, and trails by up to half a second more than with turns.
+- The steady time moves in steps of about 250 ms, and trails by up to half a second more than with turns. Reports are carried sooner [before a tick](bug-2266-late-tick.md) and [after a reboot](bug-2265-late-first-uptime.md).
 
 Reports also end [bug 502](bug-502-benched-site-waits-for-its-turn.md), in which a benched site waited for its turn to show a stall.

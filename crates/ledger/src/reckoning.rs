@@ -140,7 +140,7 @@ impl Reckoning {
     }
 
     /// Whether a jump is in question, so that every site's uptime may be needed.
-    pub(crate) fn is_inquiring(&self) -> bool {
+    pub fn is_inquiring(&self) -> bool {
         self.inquiry.is_some()
     }
 

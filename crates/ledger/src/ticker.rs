@@ -267,6 +267,11 @@ impl State {
         Ticker::of(self).period
     }
 
+    /// Whether the serial ticks once the steady time is `steady_ms`.
+    pub fn ticks_by(&self, steady_ms: u64) -> bool {
+        Ticker::of(self).is_due(steady_ms)
+    }
+
     /// That of its seal, if it has one.
     pub fn revision(&self, origin: &septet_zone::Name) -> Revision {
         let serial = Draft::new(origin.clone(), self.zone.clone()).serial();

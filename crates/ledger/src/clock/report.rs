@@ -50,6 +50,11 @@ impl UptimeReport {
         Self { wait: Stopwatch::seen_in(state), ..self }
     }
 
+    /// Whether the log's last reading of its site was of another boot. That site can refute no step until the log has this one.
+    pub fn is_of_new_boot(&self) -> bool {
+        self.seen.reading.is_some_and(|(boot_id, _)| boot_id != self.boot_id)
+    }
+
     fn as_block(&self, leader: Site, time_ms: u64) -> Block {
         let Self { uptime_ms, boot_id, witness, .. } = *self;
         Block { leader, time_ms, uptime_ms, boot_id, witness, ..Block::default() }

@@ -1,7 +1,7 @@
 //! Brings the uptimes of the sites that do not lead onto the log.
 //!
 //! Each site signs a [report](UptimeReport) four times a second, and sends it to all. As often, a leader puts
-//! the newest of each into a block that it makes anyway.
+//! the newest of each into a block that it makes anyway. It does so sooner if something waits for them.
 //!
 //! Rule: a leader censors if the log goes on under it without this site's reports. It could otherwise
 //! stop every timeout of the ledger, or keep a step of the clocks from being refuted.
@@ -15,6 +15,8 @@ use septet_protocol::wire::Gossip;
 use std::{collections::BTreeMap, time::Duration};
 
 const PERIOD_MS: u64 = 250;
+/// The steady time trails by no more under an honest leader: a period at the site, one at the leader, and the way.
+const TRAILING_MS: u64 = 3 * PERIOD_MS;
 /// A leader has this long to carry a report, and [`Timing::exchange`](septet_protocol::Timing).
 /// That leaves room for the loss of the first two.
 const PATIENCE_MS: u64 = 1_000;
@@ -81,23 +83,30 @@ impl Tenure {
 }
 
 impl Dates {
-    /// Adds the reports that wait here to this replica's own block, once in a period.
+    /// Adds the reports that wait here to this replica's own block, once in a period. It does so at once
+    /// if the serial is about to tick, or if a site has been rebooted.
     ///
-    /// Rule: they go together. One by one, a liar that feigns reboots could void each before the next.
+    /// Rule: while a jump is in question they go together. One by one, a liar that feigns reboots could
+    /// void each before the next.
     pub fn add_uptimes(&self, block: &mut Block) {
+        let clock = self.chain.head.with(|head| head.progress.clock);
+        let is_tick_near = (self.chain.sealed.get())
+            .is_some_and(|version| version.state().ticks_by(clock.steady_ms + TRAILING_MS));
+        let awaited = |notice: &Notice| match &notice.statement {
+            Statement::Uptime(report) => Some(**report).filter(|it| clock.awaits(notice.site, it)),
+            _ => None,
+        };
         let (now_ms, mut carried_ms) = (self.node.uptime_ms(), self.uptimes.carried_ms.lock());
-        if now_ms < *carried_ms + PERIOD_MS {
+        let mut waiting = self.uptimes.waiting.lock();
+        let is_urgent = !clock.reckoning.is_inquiring()
+            && waiting.values().filter_map(awaited).any(|it| is_tick_near || it.is_of_new_boot());
+        if now_ms < *carried_ms + PERIOD_MS && !is_urgent {
             return;
         }
         *carried_ms = now_ms;
-        let clock = self.chain.head.with(|head| head.progress.clock);
-        let is_awaited = |notice: &Notice| match &notice.statement {
-            Statement::Uptime(report) => clock.awaits(notice.site, report),
-            _ => false,
-        };
-        let waiting = std::mem::take(&mut *self.uptimes.waiting.lock());
+        let reports = std::mem::take(&mut *waiting).into_values();
         let room = Block::MAX_NOTICES.saturating_sub(block.notices.len());
-        block.notices.extend(waiting.into_values().filter(is_awaited).take(room));
+        block.notices.extend(reports.filter(|it| awaited(it).is_some()).take(room));
     }
 
     /// Whether the leader of `block` keeps uptimes off the log. Call it once for each block of another
