@@ -360,11 +360,11 @@ mod tests {
         assert!(error.contains("owners:1: the name cannot be held"), "{error}");
     }
 
+    /// Bug H44.
     #[test]
-    #[should_panic(expected = "expected a record type")]
-    fn known_bug_h44_the_records_of_a_held_name_may_have_a_class() {
-        for class in ["", "IN"] {
-            import(ZONE, &format!("new r1 held | new.quill. 1 {class} NS a.\n")).unwrap();
+    fn the_records_of_a_held_name_may_have_a_class() {
+        for ttl_and_class in ["1", "1 IN", "in 1"] {
+            import(ZONE, &format!("new r1 held | new.quill. {ttl_and_class} NS a.\n")).unwrap();
         }
     }
 

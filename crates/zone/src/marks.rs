@@ -187,7 +187,13 @@ pub fn parse_records(origin: &Name, cut: &Name, text: &str) -> Result<Vec<Record
 
 fn parse_record(origin: &Name, cut: &Name, text: &str) -> Result<Record, String> {
     let fail = |why: &dyn Display| format!("`{}`: {why}", text.escape_default());
-    let [name, ttl, rtype, ref data @ ..] = text.split_whitespace().collect::<Vec<_>>()[..] else {
+    let mut words = Vec::from_iter(text.split_whitespace());
+    // The class may stand before or after the TTL (RFC 1035 §5.1).
+    let is_class = |at: &usize| words.get(*at).is_some_and(|it| it.eq_ignore_ascii_case("IN"));
+    if let Some(at) = (1..=2).find(is_class) {
+        words.remove(at);
+    }
+    let [name, ttl, rtype, ref data @ ..] = words[..] else {
         return Err(fail(&"expected a record's name, TTL, type and data"));
     };
     let name = crate::names::parse(name).map_err(|why| fail(&why))?;

@@ -202,8 +202,10 @@ impl Plan {
         plan.skipped
             .extend(files.unusable.iter().map(|it| (it.name.clone(), Obstacle::Unusable(it.line))));
         plan.skipped.extend(files.damaged.iter().map(|it| (it.clone(), Obstacle::Damaged)));
-        let misfits = files.misfits.0.iter();
-        plan.skipped.extend(misfits.map(|(name, line)| (name.clone(), Obstacle::Line(*line))));
+        // The files may disagree because the name changed between their dumps.
+        plan.skipped.extend(files.misfits.0.iter().map(|(name, line)| {
+            (name.clone(), later.and_then(|it| it.obstacle(name)).unwrap_or(Obstacle::Line(*line)))
+        }));
         for name in names {
             let [marks, wanted] = sides.map(|it| it.marks(&name));
             let is_stated = files.owners.is_export() || wanted.is_locked || wanted.is_reserved;

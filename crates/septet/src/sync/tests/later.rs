@@ -155,10 +155,9 @@ fn so_does_a_later_order() {
     assert_eq!((changes(&found), skipped(&found)), (vec![], later));
 }
 
-/// The zone file still delegates the name, and the owners file has it held.
+/// Bug H44. The zone file still delegates the name, and the owners file has it held.
 #[test]
-#[should_panic(expected = "the run fails")]
-fn known_bug_h44_a_hold_between_the_two_dumps_counts_as_a_later_change() {
+fn a_hold_between_the_two_dumps_counts_as_a_later_change() {
     let mut it = Registry::new(Level::NEWEST, NAMES);
     let stamp = it.last_changes().stamp();
     it.script("hold a~");
