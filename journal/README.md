@@ -850,6 +850,10 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2241](bug-2241-held-names-stop-a-restore.md): no cluster could be founded on a backup with many held names.
 - [Bug 2242](bug-2242-mirror-invents-a-pause.md): a mirror reported a pause that never was.
 - [Bug 2213](bug-2213-step-beside-slow-witnesses.md): a timekeeper's step gets queries refused beside slow witnesses.
+- [Bug 2214](bug-2214-lease-on-a-thin-link.md): a site that falls behind on a thin link loses its lease.
+- [Bug 2215](bug-2215-restart-beside-a-cut-link.md): a restart beside two dead sites and a relayed link stops all updates.
+- [Bug 2216](bug-2216-mirror-at-a-takeover.md): a mirror refuses queries as its site's understudy takes over.
+- [Bug H44](bug-h44-nightly-sync.md): the nightly `sync` failed on an ordinary hold, and on the class `IN`.
 - [Bug H1](bug-h1-neighbours-in-the-chain.md): deleting neighbours in the NSEC3 chain aborted every replica.
 - [Bug H2](bug-h2-holds-of-look-alikes.md): one update that put look-alikes on hold aborted every replica.
 - [Bug H3](bug-h3-failed-witness-flush.md): one failed flush of a witness made a sound disk look restored.

@@ -17,6 +17,8 @@ An intruder can abort on purpose and name any block. Its own site then casts no 
 
 **Cost.** The sites are dark for two loads of the zone. While updates stand, each overdue recovery costs its site one more.
 
+**A mistake.** At first a replica was not started if its page could not be made. Two older tests, which limit the size of the warden's files to zero, caught that. It now starts without one.
+
 **What remains.** An update that kills a replica before it is in a block is not covered, and neither is a death while the version is being stored.
 
 **Tests.** `faults::deadly` runs real processes, which the lab makes abort in execution or in signing. It also kills all sites three times in the middle of a block, and lets one site abort on purpose. `driver::deadly` has the warden's rule.

@@ -16,5 +16,3 @@ Models that wrote none of the code found these on real processes, by following t
 | H47 | The status blamed the firewall for hidden replicas, and showed a skew of 4 s after a move | It does not know of `hidden`, and reads the date before the survey that follows a move |
 
 H37 was a status that promised a spare fault beside a cut link. Since a third site relays that link, the promise holds, and its script passes.
-
-**Tests.** `known_bug_h44_the_records_of_a_held_name_may_have_a_class` and `known_bug_h44_a_hold_between_the_two_dumps_counts_as_a_later_change`.

@@ -163,21 +163,36 @@ fn an_honest_chair_keeps_its_seat_as_packet_loss_begins_under_load() {
 }
 
 /// 80 kB a second is about what a loss-based TCP carries at that distance and loss.
-fn on_thin_lossy_links() -> Figures {
+fn on_thin_lossy_links(seed: u64) -> Figures {
     let trial = Trial { seconds: 6, loss: 1.0, window_kib: Some(8), ..Trial::default() };
-    sim::measure(1, apart(100), trial, Plan::default()).figures
+    sim::measure(seed, apart(100), trial, Plan::default()).figures
+}
+
+fn keeps_leases_on_thin_lossy_links(seed: u64) -> bool {
+    let figures = on_thin_lossy_links(seed);
+    assert!(figures.queries > 1_000, "seed {seed}: {figures:?}");
+    figures.untouched_marked == 0
+}
+
+/// One run in 25 shows the bug below.
+#[test]
+fn sites_keep_their_leases_while_blocks_fill_thin_and_lossy_links() {
+    let lost = Vec::from_iter((1..=20).filter(|seed| !keeps_leases_on_thin_lossy_links(*seed)));
+    assert!(lost.len() <= 3, "leases are lost with the seeds {lost:?}");
 }
 
 #[test]
-fn sites_keep_their_leases_while_blocks_fill_thin_and_lossy_links() {
-    let figures = on_thin_lossy_links();
-    assert!(figures.queries > 1_000 && figures.untouched_marked == 0, "{figures:?}");
+#[should_panic(expected = "a site has lost its lease")]
+fn known_bug_2214_a_site_that_falls_behind_on_a_thin_link_keeps_its_lease() {
+    for seed in 1..=300 {
+        assert!(keeps_leases_on_thin_lossy_links(seed), "a site has lost its lease: seed {seed}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "updates are late")]
 fn known_bug_22_updates_are_late_on_thin_and_lossy_links() {
-    let figures = on_thin_lossy_links();
+    let figures = on_thin_lossy_links(1);
     assert!(figures.between_handovers_max_ms <= 2_000, "updates are late: {figures:?}");
 }
 
@@ -274,6 +289,24 @@ fn known_bug_1100_a_long_link_that_is_cut_beside_two_dead_sites_is_relayed_in_ti
     let sim::Outcome { violation, figures, .. } = sim::measure(1, map, trial, Plan::default());
     assert_eq!((violation, figures.unsaved), (None, 0));
     assert!(figures.marked == 0, "{} queries were refused", figures.marked);
+}
+
+#[test]
+#[should_panic(expected = "no recovery has ended")]
+fn known_bug_2215_a_site_recovers_beside_two_dead_sites_and_a_relayed_link() {
+    let handovers = |cuts: &[&str]| {
+        let trial = Trial {
+            kill: strikes(&["6@0", "7@0"]),
+            cut_link: cuts.iter().map(|it| it.parse().unwrap()).collect(),
+            recover_every: Some(Duration::from_secs(2)),
+            updates: 20,
+            seconds: 8,
+            ..Trial::default()
+        };
+        sim::measure(1, Delays::default(), trial, Plan::default()).figures.handovers
+    };
+    assert!(handovers(&[]) > 0, "the scene has no handover");
+    assert!(handovers(&["1-2@0", "2-1@0"]) > 0, "no recovery has ended");
 }
 
 /// Bug H29. The cuts end at different points of a call.

@@ -1004,6 +1004,16 @@ fn an_overdue_replica_is_restarted_on_time_into_a_process_that_has_the_zone_and_
     }
 }
 
+/// It has no memory for an understudy. The other two survivors refuse meanwhile.
+#[test]
+#[should_panic(expected = "nobody pledges")]
+fn known_bug_781_a_survivor_without_an_understudy_always_has_a_process_that_can_pledge() {
+    let mut site = Site::ticketed();
+    site.on(Event::Vote(Vote::Undecided));
+    site.wait_s(60);
+    assert!(site.0.active.is_loaded(), "nobody pledges");
+}
+
 #[test]
 fn an_understudy_that_is_late_or_has_died_puts_no_restart_off() {
     for events in [&[][..], &[true, false]] {

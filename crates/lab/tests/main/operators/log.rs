@@ -35,13 +35,15 @@ fn old_changes_outlast_recoveries_and_are_read_from_the_one_site_that_has_them()
     // A missing file would be fetched at once, and a damaged one is mended after over a second.
     let emptied = [1, 2].map(first_volume);
     let damaged = [(&false_one, &bytes[..]), (&emptied[0], &[]), (&emptied[1], &[])];
-    let beside_damage = |command: &str, expected_code| loop {
-        damaged.iter().for_each(|(file, bytes)| plant(file, bytes));
-        let (code, printed) = shell.run(command);
-        assert_eq!(code, Some(expected_code), "{printed}");
-        if damaged.iter().all(|(file, bytes)| fs::read(file).unwrap() == *bytes) {
-            return printed;
-        }
+    let beside_damage = |command: &str, expected_code| {
+        let run = || {
+            damaged.iter().for_each(|(file, bytes)| plant(file, bytes));
+            let (code, printed) = shell.run(command);
+            assert_eq!(code, Some(expected_code), "{printed}");
+            damaged.iter().all(|(file, bytes)| fs::read(file).unwrap() == *bytes).then_some(printed)
+        };
+        septet_lab::cluster::poll(septet_lab::cluster::PATIENCE, run)
+            .expect("each run sees a file mended")
     };
 
     let printed = beside_damage("log ink.quill. --cluster cluster.json --since 1h", 0);
