@@ -123,10 +123,12 @@ fn last_journaled_view(machine: &Machine) -> u64 {
     for path in machine.shell("realpath c/site-1/data/1/votes-*/*").lines() {
         let file = std::fs::read(path).unwrap();
         let mut rest = file.get(4096..).unwrap_or_default();
-        // A record has its length, a checksum, the oldest view, and the sections by view.
+        // A record has its length, a checksum, the oldest view, and the sections by view. Digests may follow.
         while let Some(length) = rest.first_chunk() {
             let end = 16 + u32::from_be_bytes(*length) as usize;
-            let sections = rest.get(24..end).and_then(|bytes| borsh::from_slice(bytes).ok());
+            let sections = rest
+                .get(24..end)
+                .and_then(|mut bytes| borsh::BorshDeserialize::deserialize(&mut bytes).ok());
             let sections: Vec<(u64, Vec<u8>)> = sections.unwrap_or_default();
             last = sections.iter().map(|(view, _)| *view).fold(last, u64::max);
             rest = rest.get(end..).unwrap_or_default();
