@@ -936,6 +936,11 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2227](bug-2227-log-omits-orders-about-glue.md): `log` and `history` omitted orders about the glue of a name without NS records.
 - [Bug 2228](bug-2228-sync-restores-nothing-of-a-held-name.md): `sync` restored nothing of a name that was held after the export.
 - [Bug 2229](bug-2229-voting-keys-outlive-rescue-erase.md): a running survivor kept its voting keys after `rescue erase`.
+- [Bug 2270](bug-2270-undo-starts-at-a-wrong-date.md): `undo --since` began at a date that had been ahead.
+- [Bug 2271](bug-2271-fetch-in-the-import-aborts.md): a site that fetched the zone while held names moved into the books aborted.
+- [Bug 2272](bug-2272-undo-misses-a-step-at-a-volumes-end.md): `undo --since` missed a step of the clocks that ended with a volume.
+- [Bug 2273](bug-2273-history-blames-a-neighbours-order.md): `history` listed orders about a neighbouring host.
+- [Bug 2274](bug-2274-log-since-hides-changes.md): `log --since` hid the changes from clocks that were behind.
 - [Bug 2230](bug-2230-registrar-named-dash.md): a registrar called `-` spoiled all backups.
 - [Bug 2265](bug-2265-late-first-uptime.md): a rebooted site's first uptime came too late to refute a step.
 - [Bug 2266](bug-2266-late-tick.md): the serial ticked over 400 ms late.

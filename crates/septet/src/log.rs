@@ -68,10 +68,7 @@ pub fn run(Options { name, cluster, by, since, json }: Options) -> Result<ExitCo
     let volumes = Vec::from_iter(chain.volumes());
     let archive = septet_client::archive(&cluster);
     // The dates need not rise, so a date only names the place in the chain from which all is listed.
-    let first = volumes.iter().rev().find(|it| u64::from(it.latest_s) >= since_ms / 1000);
-    let first = first.map_or(u64::MAX, |it| {
-        since.and_then(|_| chain.first_since(it, since_ms, &archive)).unwrap_or(it.changes.start)
-    });
+    let first = since.map_or(0, |_| chain.first_since(since_ms, &archive));
     let is_wanted = |Dated { number, entry, .. }: &Dated| {
         *number >= first
             && by.is_none_or(|by| by == entry.by)

@@ -88,7 +88,8 @@ pub enum Attached {
     Restore,
 }
 
-pub(crate) fn entries_prefix() -> Prefix {
+/// Where the extra entries lie. Unlike all other keys of a zone, theirs are no hashes.
+pub fn entries_prefix() -> Prefix {
     Prefix::new(&entry_key(0), 8 * ENTRY_PREFIX.len())
 }
 

@@ -123,12 +123,35 @@ impl Chain {
         in_books.or_else(|| archive(volume, part).filter(|bytes| volume.has(part, bytes)))
     }
 
-    /// The number of the first change in `volume` that is dated at `time_ms` or later.
-    pub fn first_since(&self, volume: &Volume, time_ms: u64, archive: Archive) -> Option<u64> {
-        let links = self.part(volume, Part::Links, archive)?;
-        let first =
-            volume::split(&links).map(|it| Link::decode(it).0).find(|it| it.time_ms >= time_ms);
-        Some(first.map_or(volume.changes.end, |it| it.first))
+    /// Whether a change of `time_ms` was dated by clocks that had gone back, if an earlier one has `latest_ms`.
+    /// Two leaders' dates may differ by twice the skew, with no clock being wrong.
+    pub fn is_behind(time_ms: u64, latest_ms: u64) -> bool {
+        time_ms + 3 * crate::MAX_CLOCK_SKEW_MS < latest_ms
+    }
+
+    /// The number of the first change that may have come at `time_ms` or later. That is the first with such a
+    /// date, or the first of those right before it that are [behind](Self::is_behind) or not to be had.
+    pub fn first_since(&self, time_ms: u64, archive: Archive) -> u64 {
+        let volumes = Vec::from_iter(self.volumes());
+        let recent = volumes.iter().rposition(|it| u64::from(it.latest_s) >= time_ms / 1000);
+        let mut first = 0;
+        for (at, volume) in volumes.iter().enumerate().skip(recent.unwrap_or(0)) {
+            first = volume.changes.start;
+            let Some(links) = self.part(volume, Part::Links, archive) else { break };
+            let earlier = volumes[at + 1..].iter().map(|it| 1000 * u64::from(it.latest_s));
+            let (mut latest_ms, mut last_before) = (earlier.max().unwrap_or(0), None);
+            let links = Vec::from_iter(volume::split(&links).map(|it| Link::decode(it).0));
+            for (at, link) in links.iter().enumerate().take_while(|it| it.1.time_ms < time_ms) {
+                if !Self::is_behind(link.time_ms, latest_ms) {
+                    last_before = Some(at);
+                }
+                latest_ms = latest_ms.max(link.time_ms);
+            }
+            if let Some(at) = last_before {
+                return links.get(at + 1).map_or(volume.changes.end, |it| it.first);
+            }
+        }
+        first
     }
 
     /// The last change of each name in `volume`.

@@ -18,14 +18,16 @@ struct Site {
     books: Trie,
     index: Index,
     height: u64,
+    /// Its date is so far ahead of its height, in seconds.
+    offset_s: u64,
     archive: BTreeMap<u64, [Bytes; 2]>,
 }
 
 impl Site {
     fn recorder(&self, index: &Index) -> (Recorder, Overlay) {
         let (height, books) = (self.height, Overlay::new(self.books.clone()));
-        let progress =
-            Progress { height, time_ms: height * 1000, level: Level::NEWEST, ..Default::default() };
+        let time_ms = (height + self.offset_s) * 1000;
+        let progress = Progress { height, time_ms, level: Level::NEWEST, ..Default::default() };
         (Recorder::new(&books, index, &progress), books)
     }
 
@@ -215,4 +217,21 @@ fn a_burst_is_whole_in_its_own_version_and_leaves_the_books_without_a_further_ch
     assert_eq!(site.archive.len(), 7);
     site.version([]);
     assert!(site.books.size_bytes() < 18 << 20);
+}
+
+/// Bugs 2272 and 2274.
+#[test]
+fn a_date_covers_the_changes_before_it_whose_clocks_were_behind() {
+    for filler in [1, 40_000] {
+        let mut site = Site { offset_s: 5000, ..Site::default() };
+        site.version(confirmed(0..1));
+        site.offset_s = 1400;
+        site.version(confirmed(1..1 + filler));
+        site.offset_s = 5100;
+        site.version(confirmed(0..1));
+        let chain = Chain::of(&site.books);
+        assert_eq!(chain.volumes().count() > 1, filler > 1);
+        let first = |since_s: u64| chain.first_since(1000 * since_s, NO_ARCHIVE);
+        assert_eq!([4000, 5050, 5200].map(first), [0, 1, filler + 2]);
+    }
 }

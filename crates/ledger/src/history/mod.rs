@@ -197,7 +197,7 @@ fn drop_repeated_confirmations(found: &mut Vec<Found>) {
 }
 
 /// For an `entry` of `name`, or of one above it. An order about a name above counts only if
-/// its entry shows that the name can have glue.
+/// its entry shows that the name is registered or delegated, or has a record of `name`.
 fn bears_on(Entry { name: changed, by, before, after, .. }: &Entry, name: &Name) -> bool {
     let is_registered = |it: &Side| {
         it.owner.is_some_and(|it| it != Owner::REGISTRY)
@@ -209,5 +209,5 @@ fn bears_on(Entry { name: changed, by, before, after, .. }: &Entry, name: &Name)
         || matches!(by, Author::Registrar(_))
         || is_registered(before)
         || is_registered(after)
-        || records.any(|it| it.name != *changed || [Rtype::NS, Rtype::DS].contains(&it.rtype))
+        || records.any(|it| it.name == *name || [Rtype::NS, Rtype::DS].contains(&it.rtype))
 }

@@ -146,6 +146,16 @@ fn orders_about_a_name_above_count_only_if_it_can_have_glue() {
     assert_eq!(["a.co.quill.", "ns.host.quill."].map(changes), [0, 3]);
 }
 
+/// Bug 2273.
+#[test]
+fn an_order_about_a_host_below_a_suffix_is_not_in_the_history_of_its_neighbours() {
+    let mut it = Registry::of(Level::NEWEST, "co TXT t\nwww.co A 192.0.2.9\na.co NS a.\n");
+    set(&mut it.log, "co.quill.", "TXT", &[]).unwrap();
+    set(&mut it.log, "www.co.quill.", "A", &["192.0.2.10"]).unwrap();
+    let changes = |of| History::of(it.log.state(), &name(of)).events.len();
+    assert_eq!(["a.co.quill.", "www.co.quill."].map(changes), [0, 1]);
+}
+
 #[test]
 #[should_panic(expected = "it has the change of a name above")]
 fn known_bug_2102_below_level_9_a_name_has_the_changes_of_all_names_above() {

@@ -265,23 +265,10 @@ fn read_trails(
             date(first_s)
         );
     }
-    let is_needed = |it: &Volume| it.changes.end > from || is_recent(it.latest_s);
-    let mut count = volumes.iter().rposition(is_needed).unwrap_or(0) + 1;
-    let dates_after = |count: usize| {
-        Dates::after(
-            volumes[count..].iter().map(|it| 1000 * u64::from(it.latest_s)).max().unwrap_or(0),
-        )
-    };
-    // Clocks that are behind there may have been so in the volume before.
-    while since_ms.is_some()
-        && count < volumes.len()
-        && read(&volumes[count - 1])?
-            .first()
-            .is_some_and(|it| dates_after(count).is_behind(it.time_ms))
-    {
-        count += 1;
-    }
-    let (mut scanners, mut dates) = (BTreeMap::new(), dates_after(count));
+    let first = since_ms.map_or(from, |it| chain.first_since(it, &archive));
+    let count = volumes.iter().rposition(|it| it.changes.end > first).unwrap_or(0) + 1;
+    let earlier = volumes[count..].iter().map(|it| 1000 * u64::from(it.latest_s));
+    let (mut scanners, mut dates) = (BTreeMap::new(), Dates::after(earlier.max().unwrap_or(0)));
     for volume in volumes[..count].iter().rev() {
         for Dated { number, time_ms, entry, .. } in read(volume)? {
             let is_own = entry.by == Author::Registrar(by);

@@ -3,19 +3,16 @@
 //! Rule: they are all from one place in the chain on. A date only names that place, and is refused if the
 //! sites' clocks have gone back so that it could mean another.
 
-use septet_ledger::MAX_CLOCK_SKEW_MS;
+use septet_ledger::chain::Chain;
 use std::ops::RangeInclusive;
-
-/// Two leaders' dates may differ by twice the skew, with no clock being wrong.
-const JITTER_MS: u64 = 3 * MAX_CLOCK_SKEW_MS;
 
 /// Changes in a row that have one date.
 struct Run {
     time_ms: u64,
     /// The first and the last number among those of the registrar.
     own: Option<(u64, u64)>,
-    /// An earlier change has a later date.
-    is_behind: bool,
+    /// The latest date of these and all earlier changes.
+    latest_ms: u64,
 }
 
 /// The dates of the chain from some volume on.
@@ -30,15 +27,11 @@ impl Dates {
         Self { runs: Vec::new(), latest_ms }
     }
 
-    pub fn is_behind(&self, time_ms: u64) -> bool {
-        time_ms + JITTER_MS < self.latest_ms
-    }
-
     /// Takes the next change, with its number if it is the registrar's `own`.
     pub fn note(&mut self, time_ms: u64, own: Option<u64>) {
         if self.runs.last().is_none_or(|it| it.time_ms != time_ms) {
-            self.runs.push(Run { time_ms, own: None, is_behind: self.is_behind(time_ms) });
             self.latest_ms = self.latest_ms.max(time_ms);
+            self.runs.push(Run { time_ms, own: None, latest_ms: self.latest_ms });
         }
         if let Some((run, number)) = self.runs.last_mut().zip(own) {
             run.own = Some((run.own.map_or(number, |it| it.0), number));
@@ -51,10 +44,13 @@ impl Dates {
         let (mut doubt, mut earliest_ms) = (None::<(u64, u64)>, u64::MAX);
         for run in self.runs.iter().rev() {
             earliest_ms = earliest_ms.min(run.time_ms);
-            match (run.is_behind || earliest_ms + JITTER_MS < run.time_ms, run.own) {
+            let is_ahead = Chain::is_behind(earliest_ms, run.time_ms);
+            match (is_ahead || Chain::is_behind(run.time_ms, run.latest_ms), run.own) {
                 (true, Some((first, last))) => doubt = Some((first, doubt.map_or(last, |it| it.1))),
                 (true, None) => {}
                 (false, _) if run.time_ms >= since_ms => doubt = None,
+                // The first change with such a date is still to come, and all after it would be taken back.
+                (false, _) if run.latest_ms >= since_ms => {}
                 (false, _) => break,
             }
         }
@@ -81,6 +77,8 @@ mod tests {
         assert_eq!(doubt(&[100, 7300, 210, 211], 200), Some(1..=3));
         assert_eq!(doubt(&[100, -7300, -210, 7400], 200), None);
         assert_eq!(doubt(&[100, 7300, 210, 7400, 7600], 7500), None);
+        // Bug 2270. The true time has nearly reached the wrong date.
+        assert_eq!(doubt(&[100, -7300, 210, -7278, 7295], 7290), Some(2..=2));
         // They went back during it, or just before it.
         assert_eq!(doubt(&[8000, 8100, 900], 8050), Some(0..=2));
         assert_eq!(doubt(&[-8000, 900], 8050), Some(1..=1));

@@ -81,7 +81,12 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
 
     let plain = genesis.replace("--restore-registrars c-backup/registrars", "");
     let keys = machine.shell("echo --origin quill. --registrars c/registrars/*.key");
+    // Without that file the wait counts from the present, which must differ from the backup's date here.
+    let clock_s = || machine.shell("date +%s").trim().parse::<u64>().unwrap();
+    machine.shell(&format!("until [ $(date +%s) -gt {} ]; do sleep 0.1; done", dates["r1"]));
+    let began_s = clock_s();
     machine.succeed(&format!("{} {keys}", plain.replace("new.json", "plain.json")));
+    let present = began_s..=clock_s();
     assert_eq!(dates["r1"], saved["latest_date_s"]);
     // Bug 2225. The sites' clocks were an hour behind.
     let (true_s, behind) = (dates["r1"].as_u64().unwrap(), "behind.json");
@@ -99,9 +104,8 @@ fn a_cluster_that_is_founded_on_a_backup_has_its_registrars_with_their_roles_and
     let ahead = genesis.replace(files, "--zone zone --restore-registrars ahead");
     machine.succeed(&format!("{} --origin quill.", ahead.replace("new.json", "ahead.json")));
     let date_s = machine.json("ahead.json")["rights"]["backup_dates"]["r1"].as_u64().unwrap();
-    let now_s = machine.shell("date +%s").trim().parse().unwrap();
-    assert!((true_s..=now_s).contains(&date_s), "{date_s}");
-    assert!((true_s..=date_s).contains(&plain_s), "{plain_s}");
+    assert!((true_s..=clock_s()).contains(&date_s), "{date_s}");
+    assert!(present.contains(&plain_s), "{plain_s}");
 
     let _up = machine.up(&format!("--dir d {files} {options}"));
     assert_eq!(backup(&machine, "d")["rights"], expected);

@@ -13,7 +13,10 @@ use crate::{
 };
 use commonware_utils::sync::Mutex;
 use septet_ledger::{Cluster, Summary};
-use septet_zone::trie::{Path, Prefix, Segment, Trie};
+use septet_zone::{
+    trie::{Path, Prefix, Trie},
+    undelegated::entries_prefix,
+};
 use std::{
     collections::BTreeSet,
     ops::RangeInclusive,
@@ -50,6 +53,8 @@ struct State {
     /// The share of all keys that has segments, and the size of those.
     done: f64,
     done_bytes: u64,
+    /// The same for those that tell the zone's size, since all their keys are hashes.
+    sample: (f64, u64),
     /// The largest of those, and how many are being written.
     largest_bytes: Option<u64>,
     writing: u64,
@@ -59,15 +64,20 @@ struct State {
 }
 
 impl State {
-    fn count(&mut self, segment: &Segment) {
-        self.done += 0.5_f64.powi(segment.prefix().bits() as i32);
-        self.done_bytes += segment.stored_bytes();
-        self.largest_bytes = self.largest_bytes.max(Some(segment.stored_bytes()));
+    /// Takes the segment of `bytes` that has this `prefix` of `zone`.
+    fn count(&mut self, zone: &Trie, prefix: Prefix, bytes: u64) {
+        let (share, extra) = (0.5_f64.powi(prefix.bits() as i32), entries_prefix());
+        self.done += share;
+        self.done_bytes += bytes;
+        self.largest_bytes = self.largest_bytes.max(Some(bytes));
+        if !prefix.overlaps(&extra) || zone.only(extra).is_empty() {
+            self.sample = (self.sample.0 + share, self.sample.1 + bytes);
+        }
     }
 
     /// About what a `share` of the zone takes on the disk.
     fn bytes_of(&self, share: f64) -> u64 {
-        (self.done_bytes as f64 * share / self.done) as u64
+        (self.sample.1 as f64 * share / self.sample.0) as u64
     }
 }
 
@@ -105,7 +115,8 @@ impl Arrivals {
         // Beside this one, the predecessor's image may have to hold a part that has lost its segment.
         let largest_bytes = state.largest_bytes.unwrap_or(self.max_bytes as u64 / 2);
         let to_write = (state.writing + 1) * largest_bytes + self.max_bytes as u64 / 2;
-        let has_room = self.room.check(to_write + state.bytes_of(SPARE_SHARE)).is_ok();
+        let has_room =
+            self.room.check(to_write.saturating_add(state.bytes_of(SPARE_SHARE))).is_ok();
         if to_go == 0 || (has_room && to_go as f64 <= allowed) {
             state.waiting = None;
             return true;
@@ -162,8 +173,10 @@ impl Spool for Arrivals {
             zone = moved;
         }
         let mut state = self.state.lock();
-        (state.done, state.done_bytes) = (0.0, 0);
-        zone.usable_segments().iter().for_each(|it| state.count(it));
+        (state.done, state.done_bytes, state.sample) = (0.0, 0, (0.0, 0));
+        zone.usable_segments()
+            .iter()
+            .for_each(|it| state.count(&zone, it.prefix(), it.stored_bytes()));
         zone
     }
 
@@ -185,7 +198,7 @@ impl Spool for Arrivals {
         match written {
             Ok(segment) => {
                 self.segments.arrived.lock().push(Arc::downgrade(&segment));
-                self.state.lock().count(&segment);
+                self.state.lock().count(zone, segment.prefix(), segment.stored_bytes());
             }
             Err(error) => self.fail(error),
         }
@@ -208,5 +221,22 @@ impl Spool for Arrivals {
 
     fn has_failed(&self) -> bool {
         self.state.lock().failure.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use septet_zone::undelegated::attach_restore;
+
+    /// Bug 2271.
+    #[test]
+    fn the_extra_entries_of_an_import_do_not_tell_the_size_of_the_zone() {
+        let zone = attach_restore(&Trie::default(), &"quill.".parse().unwrap());
+        let mut state = State::default();
+        state.count(&zone, entries_prefix(), 8_000_000);
+        assert_eq!(state.bytes_of(1.0), 0);
+        state.count(&zone, Prefix::ALL.halves().unwrap()[1], 1_000);
+        assert_eq!(state.bytes_of(1.0), 2_000);
     }
 }
