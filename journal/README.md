@@ -941,6 +941,7 @@ One file for each: how it showed, its cause, the fix, its tests and its cost. Th
 - [Bug 2272](bug-2272-undo-misses-a-step-at-a-volumes-end.md): `undo --since` missed a step of the clocks that ended with a volume.
 - [Bug 2273](bug-2273-history-blames-a-neighbours-order.md): `history` listed orders about a neighbouring host.
 - [Bug 2274](bug-2274-log-since-hides-changes.md): `log --since` hid the changes from clocks that were behind.
+- [Bug 2275](bug-2275-a-step-within-a-pause.md): `undo` and `log` miss a step back that leaves the dates in order.
 - [Bug 2230](bug-2230-registrar-named-dash.md): a registrar called `-` spoiled all backups.
 - [Bug 2265](bug-2265-late-first-uptime.md): a rebooted site's first uptime came too late to refute a step.
 - [Bug 2266](bug-2266-late-tick.md): the serial ticked over 400 ms late.

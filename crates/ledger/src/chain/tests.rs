@@ -235,3 +235,23 @@ fn a_date_covers_the_changes_before_it_whose_clocks_were_behind() {
         assert_eq!([4000, 5050, 5200].map(first), [0, 1, filler + 2]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the change is left out")]
+fn known_bug_2275_a_step_back_that_leaves_the_dates_in_order_hides_a_change() {
+    let mut site = Site { offset_s: 1000, ..Site::default() };
+    site.version(confirmed(0..1));
+    // After a long pause the clocks go back by an hour, and 100 s later they are set right.
+    for (from_s, to_s) in [(5000, 1400), (1500, 5100)] {
+        let mut books = Overlay::new(site.books.clone());
+        crate::history::Steps::note(&mut books, [1000 * from_s, 1000 * to_s], 0);
+        site.height += 1;
+        site.apply(&books.commit(site.height));
+        site.offset_s = to_s;
+        site.version(confirmed(0..1));
+    }
+    assert!(
+        Chain::of(&site.books).first_since(4_990_000, NO_ARCHIVE) == 1,
+        "the change is left out"
+    );
+}
