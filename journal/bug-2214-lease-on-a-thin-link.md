@@ -13,4 +13,6 @@ Fetching those blocks from other sites might cure it, and has not been tried.
 **A wrong guess.** The first 40 seeds gave 0 before and 3 after the [spare connections](spare-connections.md), so those were blamed. No connection is replaced in these runs, but about 900 needless spares are dialled in 13 s.
 experiments/lossy-spares dials none on a link whose connection has lately come back by itself. It did not end the refusals, and was left out, since nothing else had tried it. That cost of spares on lossy links remains.
 
-**Tests.** The old test now plays 20 seeds, of which three may fail. `known_bug_2214_a_site_that_falls_behind_on_a_thin_link_keeps_its_lease` holds every seed to the old demand, and expects to fail.
+**Tests.** The old test has become `known_bug_2214_a_site_that_falls_behind_on_a_thin_link_keeps_its_lease`, which holds every seed to its demand, and expects to fail.
+`sites_seldom_lose_a_lease_while_blocks_fill_thin_and_lossy_links` is new, and lets three of 20 seeds fail, so that a return to the rate before [bug 22's fix](bug-22-packet-loss.md) would show.
+A model that did not write them judged that no passing test is now as strict as the old one. It proposed to name the seeds that fail today and hold all others to zero. That would pass by luck again, until the next change of timing.

@@ -13,6 +13,8 @@ So it stayed in view 547, and no view was given up. That breaks no promise, sinc
 
 For 100 ms before the cut, the two sites' votes to finalize arrive, and their other votes and certificates do not. So no block is left that is only notarized. The seed, the load, the time of the cut and all limits are the same.
 
+A model that did not write the change agreed that the test was wrong. It also noted that the state in which it failed has never been played on to the end of the transfer, after which an update is promised.
+
 ## A wrong guess
 
 We suspected `consensus/stragglers.rs`, which was new and sends a returning site those certificates. But it is the fifth site's wait for seals that holds it, however it learns of the blocks.

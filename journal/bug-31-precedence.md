@@ -19,7 +19,7 @@ A `Pipeline` names the open updates that it overlaps, and reserves the claims of
 **Result.** On four real sites on one busy machine, `septet update --parallel` took 0.44 s for 1,000 updates of one name, each with the last one as its prerequisite. It took 10.9 s before. That is one run each. Hostile sites were played only in the tests.
 
 **Cost.** An update in a bulk load is 16 bytes longer, and 19 more for each that it follows. One that follows another is signed twice. Each refusal takes an outcome of the registrar's quota.
-A load of 20,000 unrelated updates took 4.9 and 4.7 s, against 4.3 and 4.5 s before, in builds for tests on a busy machine. A back end reserves about 13 kB for each open update, so its loads for an owner with little room need several tries.
+A load of 20,000 unrelated updates took 4.9 and 4.7 s, against 4.3 and 4.5 s before, in builds for tests on a busy machine. A back end reserved about 13 kB for each open update, so its loads for an owner with little room needed several tries.
 
 **Tests.** ledger: `precedence.rs`. client: `attempts_on_one_name_go_together`, `updates_of_one_name_keep_their_order_at_sites_that_reverse_each_block` and `the_first_updates_get_the_last_room_at_sites_that_reverse_each_block`.
 
@@ -27,4 +27,4 @@ A load of 20,000 unrelated updates took 4.9 and 4.7 s, against 4.3 and 4.5 s bef
 
 A pipeline [no longer reserves bytes](bug-2262-reserved-bytes-slow-a-load.md).
 Nobody can add the option to bytes that are signed already, and a guard must make the same bytes of one TSIG message. So stock clients and `Client::submit` are as before, and the expected failures of 31 and 102 stay, since they sign without it.
-If a later update passes while there is room for both, and another sender then takes that room, the earlier one is refused. A deletion that passes a creation can make room for it. Near its own quota a pipeline still sends one update a round.
+If a later update passes while there is room for both, and another sender then takes that room, the earlier one is refused. A deletion that passes a creation can make room for it, and a creation that passes a deletion can be refused for the room that this frees. Near its own quota a pipeline still sends one update a round.

@@ -7,11 +7,11 @@ This page sums up the work on the bugs of commit 82180db4 and of the stable lead
 | | Fixed | In part | Open |
 |---|---|---|---|
 | The stable leader's known faults | K89, K90, K91 | K97 to K102: see [the review](review-of-changed-tests-at-level-10.md) | |
-| All sites stop | H1 to H5, H7 to H10 | H6 | |
-| Lost changes and wrong answers | H11 to H17, H19 to H21, H24 | H26 | H18, H22, H23, H25 |
-| Late updates and refused queries | H27, H28, H49, H50 | | H29 to H36 |
-| Runbooks and the status | H37, H41, H43, H48 | | H38 to H40, H42, H44 to H47 |
-| 31 new ones | 24 | 2027, 2031 | 2002, 2003, 2004, 2016, 2037 |
+| All sites stop | H1 to H10, and [a block that kills](bug-800-block-that-kills.md) | | |
+| Lost changes and wrong answers | H11 to H24, H26, 784 | H25, K4, 31 | K3, K7, K15, 100 |
+| Late updates and refused queries | H27, H28, H49, H50, 58, 773 | H29 to H35, 32, 102, 272, 781 | H36, 54, 246 |
+| Runbooks and the status | H37 to H41, H43, H44, H46 to H48 | H42, H45 | 53, 698 |
+| The first 31 new ones | 28 | 2027, 2031, 2037 | |
 
 Models that wrote none of the code found the new ones, 29 on the programs and two by reading. Fifteen were in `follow`, `undo` and backups, which nobody but their authors had tested.
 The stable leader's work had already mended H37, and the part of H6 that exhausted memory.
@@ -19,7 +19,13 @@ The stable leader's work had already mended H37, and the part of H6 that exhaust
 **Five were caused by fixes.** The queue of glue for H2 caused 2030 and 2031. The rule on overdue updates caused [2034 and two faults beside it](bug-2034-overdue-updates-hold-up-all.md). Five more were cases that a fix had missed.
 The fixes of those ten, and those of `undo` and backups, have had no tester of their own.
 
+**The work on limits and late updates** brought 39 more, numbered from 2150. Models that wrote none of the code found 28 on the programs, and the others came from tests and from the fixes' authors.
+29 are fixed. Ten were caused by that work's own fixes: three by [precedence](bug-31-precedence.md), one by a [limit on referrals](bug-2212-hosts-below-deep-cuts.md), one by the page that tells of a deadly block, and 2270 to 2274 by the fixes of dates, history and imports, or by cases that those had missed.
+Two fixes were undone for that: the limit on referrals, and a pipeline's [reserve of bytes](bug-2262-reserved-bytes-slow-a-load.md). The fixes of 2260 to 2274 have had no tester of their own.
+
 ## The checks
+
+These are of the first fixes.
 
 The programs had the profile `ci`, and ran on one machine of 32 cores.
 

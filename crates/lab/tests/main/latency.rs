@@ -176,7 +176,7 @@ fn keeps_leases_on_thin_lossy_links(seed: u64) -> bool {
 
 /// One run in 25 shows the bug below.
 #[test]
-fn sites_keep_their_leases_while_blocks_fill_thin_and_lossy_links() {
+fn sites_seldom_lose_a_lease_while_blocks_fill_thin_and_lossy_links() {
     let lost = Vec::from_iter((1..=20).filter(|seed| !keeps_leases_on_thin_lossy_links(*seed)));
     assert!(lost.len() <= 3, "leases are lost with the seeds {lost:?}");
 }
