@@ -19,8 +19,8 @@ The stable leader's work had already mended H37, and the part of H6 that exhaust
 **Five were caused by fixes.** The queue of glue for H2 caused 2030 and 2031. The rule on overdue updates caused [2034 and two faults beside it](bug-2034-overdue-updates-hold-up-all.md). Five more were cases that a fix had missed.
 The fixes of those ten, and those of `undo` and backups, have had no tester of their own.
 
-**The work on limits and late updates** brought 39 more, numbered from 2150. Models that wrote none of the code found 28 on the programs, and the others came from tests and from the fixes' authors.
-29 are fixed. Ten were caused by that work's own fixes: three by [precedence](bug-31-precedence.md), one by a [limit on referrals](bug-2212-hosts-below-deep-cuts.md), one by the page that tells of a deadly block, and 2270 to 2274 by the fixes of dates, history and imports, or by cases that those had missed.
+**The work on limits and late updates** brought 39 more, numbered from 2150. Models that wrote none of the code found 29 on the programs, and the others came from tests and from the fixes' authors.
+Of all these, 29 are fixed. Ten were caused by that work's own fixes: three by [precedence](bug-31-precedence.md), one by a [limit on referrals](bug-2212-hosts-below-deep-cuts.md), one by the page that tells of a deadly block, and 2270 to 2274 by the fixes of dates, history and imports, or by cases that those had missed.
 Two fixes were undone for that: the limit on referrals, and a pipeline's [reserve of bytes](bug-2262-reserved-bytes-slow-a-load.md). The fixes of 2260 to 2274 have had no tester of their own.
 
 ## The checks
