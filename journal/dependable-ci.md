@@ -35,3 +35,8 @@ The other two still fail, and each has a test named `known_bug_h35_...`. [Their 
 After [that change of timing](timetable.md), `nor_does_that_registrar_make_denials_wait` failed because no denial had waited, where it wants 1 to 30 in a thousand.
 The run asks all sites together every 50 ms, and the serial rises about twice, with a fence of 25 ms. So only up to three rounds of queries wait, and a run can miss every fence.
 Of seeds 1 to 32, two had no wait before the change and ten after it, and none had over 25 in a thousand. The test now runs seeds 1 to 4. Each must keep the upper limit, and one must show a wait.
+
+## A copy of a running site's secrets
+
+`a_volume_is_given_up_by_moving_its_files_and_an_older_copy_is_not_taken_for_that` failed once as it set its scene. Its `cp -a` had listed the file in which the replica prepares a secret, and the replica then renamed that.
+The race was the test's. It now pauses the warden and the replica for the copy, and its steps and assertions are the same.

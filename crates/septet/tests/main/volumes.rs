@@ -48,7 +48,7 @@ impl Rig {
     /// Runs `script` between two looks of the warden, and two writes of its replica.
     fn unseen(&self, script: &str) {
         let processes = [parent(self.replica()).unwrap(), self.replica()];
-        processes.iter().for_each(|pid| signal(*pid, Signal::SIGSTOP));
+        processes.into_iter().for_each(crate::harness::stop_all_threads);
         self.shell(script);
         processes.iter().rev().for_each(|pid| signal(*pid, Signal::SIGCONT));
     }
@@ -188,7 +188,7 @@ fn expect_nothing_under_the_mount_point(rig: &Rig) {
 #[test]
 fn a_volume_is_given_up_by_moving_its_files_and_an_older_copy_is_not_taken_for_that() {
     let rig = Rig::start(&["secrets"]);
-    rig.shell("cp -a volumes/secrets older");
+    rig.unseen("cp -a volumes/secrets older");
     let label = || rig.machine.read("volumes/secrets/volume-label");
     let (first, first_replica) = (label(), rig.replica());
     rig.restart_warden("true");
